@@ -79,7 +79,9 @@ final class PacketReceiver {
       if (!parts.peers.containsPeer(header.senderIndex)) {
         throw new IllegalArgumentException("sender index " + header.senderIndex + " is no peer's");
       }
-      return PacketSection.decodeSections(buffer);
+      return local.environment.featureLevel().acceptLevel(header.featureLevel)
+          ? PacketSection.decodeSections(buffer)
+          : null;
     } catch (IllegalArgumentException | BufferUnderflowException exception) {
       if (nowNanos >= nextWarningNanos) {
         nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;

@@ -11,6 +11,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PeerTransport;
 import dev.currant.core.spi.PurgeState;
@@ -69,7 +70,15 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
-            clock, random, tasks::add, transport, (_, _, _) -> {}, this::appendBatch, this, this);
+            clock,
+            random,
+            tasks::add,
+            transport,
+            (_, _, _) -> {},
+            this::appendBatch,
+            this,
+            this,
+            FeatureLevel.createFixed(FeatureLevel.NEWEST));
     replica =
         new ReplicaNode(
             config,

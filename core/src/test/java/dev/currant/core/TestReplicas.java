@@ -7,6 +7,7 @@ import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.protocol.Slots;
@@ -45,6 +46,14 @@ public final class TestReplicas {
           }
         };
     return new ReplicaEnvironment(
-        clock, new Random(1), Runnable::run, null, null, null, null, source);
+        clock,
+        new Random(1),
+        Runnable::run,
+        null,
+        null,
+        null,
+        null,
+        source,
+        FeatureLevel.createFixed(FeatureLevel.NEWEST));
   }
 }

@@ -42,6 +42,8 @@ final class DataDirectory implements AutoCloseable {
           NodeStorage.MEMBERSHIP_FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
           InitMarker.FILE_NAME,
           InitMarker.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
+          FeatureLevelFile.FILE_NAME,
+          FeatureLevelFile.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
           "lost+found");
 
   private final Path root;

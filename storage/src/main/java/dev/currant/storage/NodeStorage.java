@@ -3,6 +3,7 @@ package dev.currant.storage;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
@@ -61,6 +62,7 @@ public final class NodeStorage implements AutoCloseable {
   NodeStorage(
       StorageOptions options,
       NodeIdentity identity,
+      FeatureLevel featureLevel,
       Consumer<IOException> failureListener,
       StoragePlatform platform)
       throws IOException {
@@ -111,7 +113,11 @@ public final class NodeStorage implements AutoCloseable {
       peerServices =
           addResource(
               new PeerServices(
-                  rowStore, log, directory.getImportDirectory(), options.repairRowsPerSecond()));
+                  rowStore,
+                  log,
+                  directory.getImportDirectory(),
+                  options.repairRowsPerSecond(),
+                  featureLevel));
       changeReader = new ChangeReader(log, rowStore, peerServices.getImportProgress());
       failures.attachLog(log);
       log.startThreads();
@@ -134,13 +140,18 @@ public final class NodeStorage implements AutoCloseable {
    * @throws DirectoryRefusedException if trying again cannot help
    */
   public static NodeStorage openStorage(
-      StorageOptions options, NodeIdentity identity, Consumer<IOException> failureListener)
+      StorageOptions options,
+      NodeIdentity identity,
+      FeatureLevel featureLevel,
+      Consumer<IOException> failureListener)
       throws IOException {
     try {
-      return new NodeStorage(options, identity, failureListener, StoragePlatform.DEFAULT);
+      return new NodeStorage(
+          options, identity, featureLevel, failureListener, StoragePlatform.DEFAULT);
     } catch (CorruptDatabaseException error) {
       // The failed attempt left a damage report, so this one starts with an empty database.
-      return new NodeStorage(options, identity, failureListener, StoragePlatform.DEFAULT);
+      return new NodeStorage(
+          options, identity, featureLevel, failureListener, StoragePlatform.DEFAULT);
     }
   }
 

@@ -92,7 +92,10 @@ class DataDirectoryTest extends SingleNodeFixture {
   }
 
   private void assertRefused(NodeIdentity identity, String expectedReason) {
-    assertThatThrownBy(() -> NodeStorage.openStorage(node.createOptions(), identity, error -> {}))
+    assertThatThrownBy(
+            () ->
+                NodeStorage.openStorage(
+                    node.createOptions(), identity, node.featureLevel, error -> {}))
         .isInstanceOf(DirectoryRefusedException.class)
         .hasMessageContaining(expectedReason);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
@@ -41,6 +42,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   final Path dataDirectory;
   final Path markerDirectory;
   final AtomicLong clock;
+  FeatureLevel featureLevel = FeatureLevel.createFixed(FeatureLevel.NEWEST);
   long cacheBytes = 8 << 20;
   long logRetentionBytes = StorageOptions.DEFAULT_LOG_RETENTION_BYTES;
   long logRetentionNanos;
@@ -131,8 +133,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
     StoragePlatform platform = new StoragePlatform(flusher, diskSpace, heapBytes);
     storage =
         platform.equals(StoragePlatform.DEFAULT)
-            ? NodeStorage.openStorage(createOptions(), identity, failure::complete)
-            : new NodeStorage(createOptions(), identity, failure::complete, platform);
+            ? NodeStorage.openStorage(createOptions(), identity, featureLevel, failure::complete)
+            : new NodeStorage(createOptions(), identity, featureLevel, failure::complete, platform);
     visibleThrough = storage.getRecoveredState().visibleThrough();
     purgeState = storage.getRecoveredState().purgeState();
     clock.accumulateAndGet(storage.getRecoveredState().clock(), Math::max);

@@ -92,12 +92,18 @@ public final class Peer {
     this.clock = new PeerClock(local.config.clockErrorNanos(), local.config.heartbeatNanos());
     this.listedIncarnations = new long[local.config.replicaCount()];
     this.outgoingHeader = new PacketHeader(local.config.replicaCount());
-    this.writer = new PacketWriter(local.environment.transport(), index, this::writeHeader);
+    this.writer = new PacketWriter(this::sendPacket, index, this::writeHeader);
     this.outgoing = new OutgoingStream(local, pacer);
   }
 
   public boolean isReadReplica() {
     return index >= local.config.replicaCount();
+  }
+
+  /** The feature level can rise between a packet's header and its last section. */
+  private void sendPacket(int peerIndex, byte[] packet, int length) {
+    PacketHeader.writeFeatureLevel(packet, local.environment.featureLevel().getLevel());
+    local.environment.transport().sendPacket(peerIndex, packet, length);
   }
 
   private void writeHeader(ByteBuffer buffer) {

@@ -18,4 +18,5 @@ public record ReplicaEnvironment(
     RowBatchTransport batchTransport,
     ReplicaLog log,
     RowStore rowStore,
-    CatchUpSource catchUpSource) {}
+    CatchUpSource catchUpSource,
+    FeatureLevel featureLevel) {}

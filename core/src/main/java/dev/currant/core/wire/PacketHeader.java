@@ -1,13 +1,17 @@
 package dev.currant.core.wire;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.PurgeState;
 import java.nio.ByteBuffer;
 
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
-  /** Changes with the peer protocol. Nodes with different values do not form a shard. */
-  private static final byte FORMAT_VERSION = 8;
+  /**
+   * A packet's first byte is this plus the sender's feature level. Releases before 0.2.0 sent no
+   * higher one.
+   */
+  private static final int FEATURE_LEVEL_OFFSET = 8;
 
   /** In the year 2225. A higher clock could overflow at the receiver, and so go backwards. */
   private static final long MAX_CLOCK = 7L << 60;
@@ -21,6 +25,9 @@ public final class PacketHeader {
 
   /** Until its first purge or loss, a shard's purge state is sent as its identity alone. */
   private static final int HAS_IDENTITY_ONLY = 64;
+
+  /** The sender's {@link FeatureLevel}. */
+  public int featureLevel = FeatureLevel.RELEASE_0_2;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -65,7 +72,8 @@ public final class PacketHeader {
   }
 
   public void encodeTo(ByteBuffer buffer) {
-    buffer.put(FORMAT_VERSION).putLong(shardFingerprint).put((byte) senderIndex);
+    buffer.put((byte) (FEATURE_LEVEL_OFFSET + featureLevel));
+    buffer.putLong(shardFingerprint).put((byte) senderIndex);
     for (long incarnation : incarnations) {
       buffer.putLong(incarnation);
     }
@@ -83,12 +91,17 @@ public final class PacketHeader {
     }
   }
 
+  /** Replaces the feature level of an encoded packet. */
+  public static void writeFeatureLevel(byte[] packet, int featureLevel) {
+    packet[0] = (byte) (FEATURE_LEVEL_OFFSET + featureLevel);
+  }
+
   public void decodeFrom(ByteBuffer buffer, long expectedFingerprint) {
-    byte formatVersion = buffer.get();
-    if (formatVersion != FORMAT_VERSION) {
+    featureLevel = buffer.get() - FEATURE_LEVEL_OFFSET;
+    if (featureLevel < FeatureLevel.RELEASE_0_2) {
       throw new IllegalArgumentException(
-          "the sender has peer protocol version %d and this node has %d; run one release on all nodes of a shard"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "the sender has peer protocol version %d of a release before 0.2.0; stop all such nodes, and upgrade them"
+              .formatted(featureLevel + FEATURE_LEVEL_OFFSET));
     }
     shardFingerprint = buffer.getLong();
     if (shardFingerprint != expectedFingerprint) {

@@ -53,8 +53,14 @@ public sealed interface PacketSection
   static List<PacketSection> decodeSections(ByteBuffer buffer) {
     List<PacketSection> sections = new ArrayList<>();
     while (buffer.hasRemaining()) {
+      Section section = Section.decodeSection(buffer.get());
+      if (section == null) {
+        int bodyBytes = Short.toUnsignedInt(buffer.getShort());
+        buffer.position(buffer.position() + bodyBytes);
+        continue;
+      }
       sections.add(
-          switch (Section.decodeSection(buffer.get())) {
+          switch (section) {
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);

@@ -1,5 +1,7 @@
 package dev.currant.core.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /** The parts of a packet. After the {@link PacketHeader}, each starts with its code. */
 public enum Section {
   STATUS(0),
@@ -15,6 +17,12 @@ public enum Section {
   SEGMENT_PARITY(8),
   HOLD_REPORT(9);
 
+  /**
+   * A section with this code or a higher one continues with an unsigned 16-bit length. A release
+   * that does not know it skips it, so advisory data needs no feature level.
+   */
+  private static final int FIRST_OPTIONAL_CODE = 64;
+
   private static final Section[] SECTIONS = values();
 
   private final byte code;
@@ -27,11 +35,15 @@ public enum Section {
     return code;
   }
 
-  public static Section decodeSection(byte code) {
+  /** Returns null for an optional section of a later release. */
+  public static @Nullable Section decodeSection(byte code) {
     for (Section section : SECTIONS) {
       if (section.code == code) {
         return section;
       }
+    }
+    if (code >= FIRST_OPTIONAL_CODE) {
+      return null;
     }
     throw new IllegalArgumentException("section code " + code + " is unknown");
   }

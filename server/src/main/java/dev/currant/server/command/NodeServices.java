@@ -1,6 +1,7 @@
 package dev.currant.server.command;
 
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
@@ -44,6 +45,10 @@ public record NodeServices(
     BooleanSupplier warmingUp) {
   public Clock clock() {
     return resources.clock;
+  }
+
+  public FeatureLevel getFeatureLevel() {
+    return supervisor.getFeatureLevel();
   }
 
   /** Returns the current configuration, whose topology changes with the set of nodes. */

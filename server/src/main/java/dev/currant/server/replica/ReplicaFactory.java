@@ -5,6 +5,7 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -48,7 +49,8 @@ final class ReplicaFactory {
     return new ReplicaLoop(eventLoop, links.socket, clock, failureListener);
   }
 
-  ReplicaInstance startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
+  ReplicaInstance startReplica(NodeStorage storage, FeatureLevel featureLevel, ReplicaLoop loop)
+      throws IOException {
     links.adoptMembers(links.getLatestConfig(), null);
     Set<Integer> readReplicaIds = links.getReadReplicaIds();
     PeerNetwork network = links.createNetwork();
@@ -62,7 +64,8 @@ final class ReplicaFactory {
             storage.createBatchTransport(network),
             storage.getLog(),
             storage.getRowStore(),
-            catchUpSource);
+            catchUpSource,
+            featureLevel);
     MoveEnvironment moves =
         new MoveEnvironment(
             config.getNode().shard(),

@@ -1,5 +1,6 @@
 package dev.currant.server.replica;
 
+import dev.currant.core.spi.FeatureLevel;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ public interface ReplicaProvider {
   String describeOutage();
 
   Executor getReplicaThread();
+
+  FeatureLevel getFeatureLevel();
 
   /** Returns the replica's and the storage's {@code INFO} fields. Replica thread only. */
   SequencedMap<String, String> describeStatus();

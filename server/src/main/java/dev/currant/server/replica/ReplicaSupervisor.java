@@ -3,12 +3,14 @@ package dev.currant.server.replica;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.HybridClock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.DirectoryRefusedException;
+import dev.currant.storage.FeatureLevelFile;
 import dev.currant.storage.NodeStorage;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -46,6 +48,8 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;
   private final NodeConfig config;
+  private final FeatureLevelFile levelFile;
+  private final FeatureLevel featureLevel;
   private final PeerLinks links;
   private final ReplicaFactory factory;
   private final Thread thread = new Thread(this::superviseReplicas, "currant-supervisor");
@@ -78,6 +82,13 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
     this.config = config;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
+    this.levelFile =
+        new FeatureLevelFile(
+            config.getStorageOptions().dataDirectory(),
+            config.getNodeIdentity(),
+            FeatureLevel.NEWEST,
+            refusal::complete);
+    this.featureLevel = new FeatureLevel(levelFile);
     this.links = new PeerLinks(config, eventLoop, secret, tls);
     this.factory = new ReplicaFactory(config, clock, eventLoop, ioThreads, links);
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
@@ -94,7 +105,15 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
     return instance;
   }
 
-  /** Completes if the data directory turns out not to be this node's; there is no retry then. */
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /**
+   * Completes if the data directory is not this node's, or the cluster's feature level is not
+   * supported.
+   */
   public CompletableFuture<IOException> getRefusal() {
     return refusal;
   }
@@ -207,10 +226,12 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
   private boolean runReplica() throws IOException {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     ReplicaLoop loop = factory.createLoop(cause -> failure.compareAndSet(null, cause));
+    levelFile.restoreFile();
     try (NodeStorage storage =
         NodeStorage.openStorage(
             config.getStorageOptions(),
             config.getNodeIdentity(),
+            featureLevel,
             cause -> failure.compareAndSet(null, cause))) {
       // A replica resumes past its predecessor's reservation, and its peers follow that clock.
       if (awaitClose(
@@ -219,7 +240,7 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
         return true;
       }
       try {
-        ReplicaInstance started = factory.startReplica(storage, loop);
+        ReplicaInstance started = factory.startReplica(storage, featureLevel, loop);
         outageReason = CATCHING_UP;
         instance = started;
         watchReplica(started, storage, failure);

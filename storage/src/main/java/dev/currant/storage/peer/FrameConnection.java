@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
 import dev.currant.storage.io.CorruptDataException;
 import java.io.DataInputStream;
@@ -16,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checksummed frames on a socket. A frame is the fingerprint, the sender's shard identity, the
- * type, the payload's size and its CRC-32C, and the payload. One thread receives; any thread may
- * send or close.
+ * Checksummed frames on a socket. A frame is the fingerprint, the sender's shard identity and
+ * feature level, the type, the payload's size and its CRC-32C, and the payload. One thread
+ * receives; any thread may send or close.
  */
 final class FrameConnection implements AutoCloseable {
   /** {@code payload} is valid until the next frame is received. */
@@ -37,18 +38,21 @@ final class FrameConnection implements AutoCloseable {
   private static final int SILENCE_TIMEOUT_MILLIS = 1200;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
-  private static final long PROTOCOL_VERSION = 3;
+  private static final long PROTOCOL_VERSION = 4;
   private static final int HEADER_BYTES = 28;
   private static final List<FrameType> TYPES = List.of(FrameType.values());
 
   private final Socket socket;
   private final long fingerprint;
   private final LongSupplier shardIdentity;
+  private final FeatureLevel featureLevel;
   private ByteBuffer receiveBuffer = ByteBuffer.allocate(HEADER_BYTES);
   private volatile long lastProgressNanos = System.nanoTime();
   private volatile boolean frameReceived;
 
-  FrameConnection(Socket socket, long fingerprint, LongSupplier shardIdentity) {
+  FrameConnection(
+      Socket socket, long fingerprint, LongSupplier shardIdentity, FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
     this.shardIdentity = shardIdentity;
     this.socket = socket;
     this.fingerprint = fingerprint + PROTOCOL_VERSION;
@@ -106,7 +110,8 @@ final class FrameConnection implements AutoCloseable {
   synchronized void sendFrame(FrameType type, ByteBuffer frame) throws IOException {
     int payloadBytes = frame.position() - HEADER_BYTES;
     frame.putLong(0, fingerprint).putLong(8, shardIdentity.getAsLong());
-    frame.putInt(16, TYPES.indexOf(type)).putInt(20, payloadBytes);
+    frame.putShort(16, (short) featureLevel.getLevel());
+    frame.putShort(18, (short) TYPES.indexOf(type)).putInt(20, payloadBytes);
     frame.putInt(24, computeChecksum(TYPES.indexOf(type), frame.slice(HEADER_BYTES, payloadBytes)));
     socket.getOutputStream().write(frame.array(), frame.arrayOffset(), frame.position());
     if (type != FrameType.HEARTBEAT) {
@@ -164,7 +169,13 @@ final class FrameConnection implements AutoCloseable {
           "%s has the shard identity %016x, and this node has %016x"
               .formatted(socket.getRemoteSocketAddress(), senderIdentity, localIdentity));
     }
-    int typeIndex = header.getInt();
+    int senderLevel = header.getShort();
+    if (!featureLevel.acceptLevel(senderLevel)) {
+      throw new IOException(
+          "%s has feature level %d, and this node has %d"
+              .formatted(socket.getRemoteSocketAddress(), senderLevel, featureLevel.getLevel()));
+    }
+    int typeIndex = header.getShort();
     int payloadBytes = header.getInt();
     int checksum = header.getInt();
     if (typeIndex < 0

@@ -40,7 +40,8 @@ final class OpenConnections implements AutoCloseable {
     }
     requireOpen();
     FrameConnection connection =
-        new FrameConnection(socket, network.fingerprint(), network.shardIdentity());
+        new FrameConnection(
+            socket, network.fingerprint(), network.shardIdentity(), network.featureLevel());
     connections.add(connection);
     return connection;
   }

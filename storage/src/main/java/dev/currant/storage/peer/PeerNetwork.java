@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
  *     Each connection reads its element again, and resolves it if it is unresolved.
  * @param fingerprint equal on the replicas of one shard, and different on any other node
  * @param shardIdentity the identity that the other end must have, unless either end has none
+ * @param featureLevel {@link PeerServices} replaces it with that of the node
  */
 public record PeerNetwork(
     int localIndex,
@@ -20,7 +22,8 @@ public record PeerNetwork(
     List<InetSocketAddress> addresses,
     long fingerprint,
     PeerSockets sockets,
-    LongSupplier shardIdentity) {
+    LongSupplier shardIdentity,
+    FeatureLevel featureLevel) {
 
   /** Creates a network that accepts any shard identity, as a move from another shard must. */
   public PeerNetwork(
@@ -29,7 +32,14 @@ public record PeerNetwork(
       List<InetSocketAddress> addresses,
       long fingerprint,
       PeerSockets sockets) {
-    this(localIndex, voterCount, addresses, fingerprint, sockets, () -> Generation.NO_IDENTITY);
+    this(
+        localIndex,
+        voterCount,
+        addresses,
+        fingerprint,
+        sockets,
+        () -> Generation.NO_IDENTITY,
+        FeatureLevel.createFixed(FeatureLevel.RELEASE_0_2));
   }
 
   /** Creates the network of a shard without read replicas. */
@@ -39,7 +49,13 @@ public record PeerNetwork(
   }
 
   PeerNetwork withShardIdentity(LongSupplier identity) {
-    return new PeerNetwork(localIndex, voterCount, addresses, fingerprint, sockets, identity);
+    return new PeerNetwork(
+        localIndex, voterCount, addresses, fingerprint, sockets, identity, featureLevel);
+  }
+
+  PeerNetwork withFeatureLevel(FeatureLevel level) {
+    return new PeerNetwork(
+        localIndex, voterCount, addresses, fingerprint, sockets, shardIdentity, level);
   }
 
   public boolean isReadReplica() {

@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
@@ -23,6 +24,7 @@ public final class PeerServices implements AutoCloseable {
   private final WriteAheadLog log;
   private final SnapshotImport.Target target;
   private final int repairRowsPerSecond;
+  private final FeatureLevel featureLevel;
   private final StorageThreads threads =
       new StorageThreads(error -> LOG.error("A transfer between replicas failed", error));
   private volatile @Nullable TcpCatchUpSource catchUpSource;
@@ -32,9 +34,14 @@ public final class PeerServices implements AutoCloseable {
   private volatile @Nullable AntiEntropy antiEntropy;
 
   public PeerServices(
-      CachedRowStore rowStore, WriteAheadLog log, Path importDirectory, int repairRowsPerSecond)
+      CachedRowStore rowStore,
+      WriteAheadLog log,
+      Path importDirectory,
+      int repairRowsPerSecond,
+      FeatureLevel featureLevel)
       throws IOException {
     this.log = log;
+    this.featureLevel = featureLevel;
     this.repairRowsPerSecond = repairRowsPerSecond;
     DurableFiles.deleteDirectory(importDirectory);
     ImportProgress importProgress = new ImportProgress(rowStore.getDatabase());
@@ -75,7 +82,11 @@ public final class PeerServices implements AutoCloseable {
             new CatchUpProgress(),
             target.purgeState());
     TcpMoveTransport transport =
-        new TcpMoveTransport(bindIdentity(network), shardNetworks, moveTarget, threads);
+        new TcpMoveTransport(
+            bindIdentity(network),
+            shardIndex -> shardNetworks.apply(shardIndex).withFeatureLevel(featureLevel),
+            moveTarget,
+            threads);
     moveTransport = transport;
     return transport;
   }
@@ -107,7 +118,9 @@ public final class PeerServices implements AutoCloseable {
 
   /** A connection can reach a node that has since restarted on a disk of another identity. */
   private PeerNetwork bindIdentity(PeerNetwork network) {
-    return network.withShardIdentity(() -> log.getPurgeState().generation().identity());
+    return network
+        .withFeatureLevel(featureLevel)
+        .withShardIdentity(() -> log.getPurgeState().generation().identity());
   }
 
   public void describeStatus(Map<String, String> status) {

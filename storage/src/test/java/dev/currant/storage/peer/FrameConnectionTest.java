@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.FeatureLevel;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +23,11 @@ final class FrameConnectionTest {
         };
 
     try (FrameConnection connection =
-        new FrameConnection(socket, /* fingerprint= */ 0, /* shardIdentity= */ () -> 0)) {
+        new FrameConnection(
+            socket,
+            /* fingerprint= */ 0,
+            /* shardIdentity= */ () -> 0,
+            FeatureLevel.createFixed(FeatureLevel.NEWEST))) {
       connection.configureSocket(20_000);
     }
 

@@ -32,6 +32,7 @@ public final class Node {
     this.index = index;
     this.clock = new MachineClock(context, shard.getScenario().wallSkewNanos[index]);
     this.disk = new Disk(shard.getScenario().keyCount);
+    disk.requestLevel(shard.getScenario().initialFeatureLevel);
     scheduleStart();
   }
 

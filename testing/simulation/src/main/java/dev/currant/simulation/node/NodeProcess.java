@@ -5,6 +5,7 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.simulation.runtime.Durations;
@@ -32,6 +33,7 @@ public final class NodeProcess {
   private final SimulatedThread replicaThread;
   private final SimulatedThread catchUpThread;
   private final SimulatedStorage storage;
+  private final FeatureLevel featureLevel;
   private final ReplicaNode replica;
   private final PollStalls pollStalls;
   private final List<RequestHandler> requestHandlers = new ArrayList<>();
@@ -59,6 +61,7 @@ public final class NodeProcess {
             node.getDiskConditions(),
             node.getDisk(),
             shard.getCluster().getCommittedDeletes());
+    featureLevel = new FeatureLevel(node.getDisk());
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             new PreemptibleClock(),
@@ -68,7 +71,8 @@ public final class NodeProcess {
             this::sendBatch,
             storage,
             storage.getRowStore(),
-            new SimulatedCatchUpSource(shard, node, this));
+            new SimulatedCatchUpSource(shard, node, this),
+            featureLevel);
     BitSet initialSlots = shard.getCluster().selectInitialSlots(shard.getIndex());
     replica =
         new ReplicaNode(
@@ -221,6 +225,10 @@ public final class NodeProcess {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   public SimulatedStorage getStorage() {

@@ -8,6 +8,7 @@ import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.storage.StorageProfile;
 import java.util.ArrayList;
@@ -33,6 +34,10 @@ public final class Scenario {
   public final int replicaCount;
   public final int writeQuorum;
   public int shardCount = 1;
+
+  /** The level of the first disks. An empty one adopts that of its peers. */
+  public int initialFeatureLevel = FeatureLevel.NEWEST;
+
   public AckHold ackHold = AckHold.ALWAYS;
   public ReadFanOut readFanOut = ReadFanOut.LAZY;
   public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;

@@ -3,6 +3,7 @@ package dev.currant.simulation.server;
 import static dev.currant.simulation.runtime.Durations.MICROSECOND;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.RequestServer;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -50,6 +51,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
   private final SimulatedServerChannel listener;
   private final SimulatedTopologySync topologySync;
   private @Nullable ReplicaInstance instance;
+  private FeatureLevel featureLevel = FeatureLevel.createFixed(FeatureLevel.RELEASE_0_2);
 
   ServerProcess(
       ServerThreads threads, TcpHost host, Membership membership, IntSupplier silentPeerMasks) {
@@ -102,6 +104,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
 
   void attachReplica(NodeProcess process) {
     threads.adoptThreads(process.getScheduler());
+    featureLevel = process.getFeatureLevel();
     instance =
         new ReplicaInstance(
             process.getReplica(),
@@ -159,6 +162,11 @@ final class ServerProcess implements ReplicaProvider, Connector {
   @Override
   public @Nullable ReplicaInstance getInstance() {
     return instance;
+  }
+
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

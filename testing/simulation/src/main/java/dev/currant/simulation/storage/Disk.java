@@ -4,6 +4,7 @@ import dev.currant.core.move.ControlValue;
 import dev.currant.core.move.MoveState;
 import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.PurgeState;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
-public final class Disk {
+public final class Disk implements FeatureLevel.Store {
   private record EntryId(int keyIndex, long version) {
     EntryId(Entry entry) {
       this(KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion());
@@ -48,6 +49,7 @@ public final class Disk {
   private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
   private boolean hasShardData;
+  private int featureLevel = FeatureLevel.RELEASE_0_2;
 
   public Disk(int keyCount) {
     this.committedRows = new RowTable(keyCount);
@@ -67,6 +69,22 @@ public final class Disk {
     this.purgeState = original.purgeState;
     this.latestMoveState = original.latestMoveState;
     this.hasShardData = original.hasShardData;
+    this.featureLevel = original.featureLevel;
+  }
+
+  @Override
+  public int getSupportedLevel() {
+    return FeatureLevel.NEWEST;
+  }
+
+  @Override
+  public int getStoredLevel() {
+    return featureLevel;
+  }
+
+  @Override
+  public void requestLevel(int level) {
+    featureLevel = Math.max(featureLevel, level);
   }
 
   /** Makes this empty disk that of a member of a shard that has just been created. */
@@ -196,6 +214,7 @@ public final class Disk {
       return null;
     }
     Disk replacement = new Disk(committedRows.getKeyCount());
+    replacement.featureLevel = featureLevel;
     replacement.purgeState = stateAfterDiscard;
     return replacement;
   }
