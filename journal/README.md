@@ -8,6 +8,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The directory layout](layout.md)
 - [Sending bench's scenarios as stock clients do](bench-stock-clients.md)
 - [Running the tests side by side](parallel-tests.md)
+- [Rolling upgrades behind one feature level](feature-level.md)
 - [The baseline](baseline.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)

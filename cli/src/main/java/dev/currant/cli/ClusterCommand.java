@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
       ClusterLinkCommand.class,
       ClusterConfigureCommand.class,
       ClusterInitCommand.class,
+      ClusterFinalizeUpgradeCommand.class,
       ClusterReshardCommand.class,
       ClusterReplaceNodeCommand.class,
       ClusterAddReadReplicaCommand.class,

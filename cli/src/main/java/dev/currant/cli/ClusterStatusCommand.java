@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -79,6 +80,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
             output,
             "have a stalled disk",
             listNodes(statuses, status -> "1".equals(status.info().get("disk_stalled"))));
+    if (statuses.stream().allMatch(ClusterStatusCommand::supportsHigherLevel)) {
+      output.println(
+          "All nodes run the new release; 'cluster finalize-upgrade' enables its features.");
+    }
     return shouldCheck && hasFault ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
@@ -97,6 +102,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
   static List<String> listIncompleteNodes(List<NodeStatus> statuses) {
     return listNodes(
         statuses, status -> !status.info().getOrDefault("move_incomplete_slots", "0").equals("0"));
+  }
+
+  private static boolean supportsHigherLevel(NodeStatus status) {
+    return !Objects.equals(
+        status.info().get("feature_level"), status.info().get("supported_feature_level"));
   }
 
   private static boolean hasUnreachablePeer(NodeStatus status) {

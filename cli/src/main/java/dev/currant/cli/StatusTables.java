@@ -24,11 +24,19 @@ final class StatusTables {
 
   static void printNodes(List<NodeRow> nodes, PrintWriter output) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "PID", "STATE", "DETAIL"));
+    rows.add(List.of("NODE", "ADDRESS", "PID", "STATE", "RELEASE", "LEVEL", "DETAIL"));
     for (NodeRow node : nodes) {
       NodeStatus status = node.status();
       String state = status.state().name().toLowerCase(Locale.ROOT);
-      rows.add(List.of(status.nodeId(), node.address(), node.pid(), state, formatDetail(status)));
+      rows.add(
+          List.of(
+              status.nodeId(),
+              node.address(),
+              node.pid(),
+              state,
+              status.info().getOrDefault("currant_version", "-").replaceFirst("\\+.*", ""),
+              status.info().getOrDefault("feature_level", "-"),
+              formatDetail(status)));
     }
     printTable(rows, output);
   }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.wire.PacketHeader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,30 @@ class PacketReceiverTest {
     shard.runUntilServing();
     shard.packetFilter = packet -> Arrays.copyOf(packet, packet.length - 1);
 
+    shard.runSteps(1_000);
+
+    assertThat(shard.hosts).allMatch(host -> host.replica.isIsolated());
+  }
+
+  @Test
+  void unknownOptionalSectionIsSkipped() {
+    byte[] section = {100, 0, 2, -1, -1};
+    shard.packetFilter =
+        packet ->
+            ByteBuffer.allocate(packet.length + section.length).put(packet).put(section).array();
+    shard.runUntilServing();
+
+    assertThat(shard.hosts).noneMatch(host -> host.replica.isIsolated());
+  }
+
+  @Test
+  void packetOfALaterFeatureLevelIsDropped() {
+    shard.runUntilServing();
+    shard.packetFilter =
+        packet -> {
+          PacketHeader.writeFeatureLevel(packet, FeatureLevel.NEWEST + 1);
+          return packet;
+        };
     shard.runSteps(1_000);
 
     assertThat(shard.hosts).allMatch(host -> host.replica.isIsolated());

@@ -1,6 +1,7 @@
 package dev.currant.protocol;
 
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
  * A serving node's reply to {@code HEALTH}.
@@ -16,19 +17,22 @@ public record HealthReply(
 
   private static final String MOVING_SUFFIX = " MOVING";
   private static final String DEGRADED = "DEGRADED";
+  private static final Pattern OPTIONAL_FIELD = Pattern.compile(" [^ =]+=[^ ]*");
 
   /**
-   * Parses the result of {@link #formatText}.
+   * Parses the result of {@link #formatText}. Ignores the words {@code name=value} that a later
+   * release may add.
    *
    * @throws NumberFormatException if a number is malformed
    */
   public static HealthReply parseText(String text) {
-    String[] words = text.split(" ", -1);
+    String knownText = OPTIONAL_FIELD.matcher(text).replaceAll("");
+    String[] words = knownText.split(" ", -1);
     return new HealthReply(
         text.startsWith(DEGRADED),
         parseWord(words, 1),
         parseWord(words, 2),
-        text.endsWith(MOVING_SUFFIX));
+        knownText.endsWith(MOVING_SUFFIX));
   }
 
   public String formatText() {

@@ -2,6 +2,7 @@ package dev.currant.server;
 
 import dev.currant.core.api.ShardCreation;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.io.ClientListener;
@@ -62,10 +63,10 @@ public final class Node implements AutoCloseable {
 
   /** Binds the peer and monitoring ports, and reserves the client port. */
   public Node(NodeConfig config) throws IOException {
-    this(config, Credentials.readCredentials(config));
+    this(config, Credentials.readCredentials(config), FeatureLevel.NEWEST);
   }
 
-  Node(NodeConfig config, Credentials credentials) throws IOException {
+  Node(NodeConfig config, Credentials credentials, int supportedLevel) throws IOException {
     membership = new Membership(config, clock);
     resources =
         new ClientResources(
@@ -92,7 +93,8 @@ public final class Node implements AutoCloseable {
       EventLoop replicaLoop = openEventLoop("currant-replica");
       portReservation = Transport.reservePort(replicaLoop, config.getClientListenAddress());
       ExecutorService workers = openWorkers("currant-worker", WORKER_QUEUE_LENGTH);
-      supervisor = new ReplicaSupervisor(config, clock, replicaLoop, ioThreads, secret, tls);
+      supervisor =
+          new ReplicaSupervisor(config, clock, replicaLoop, ioThreads, secret, tls, supportedLevel);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
       server =
@@ -142,6 +144,7 @@ public final class Node implements AutoCloseable {
       topologySync =
           new TopologySync(
               membership,
+              supervisor.getFeatureLevel(),
               new SystemSyncEnvironment(
                   tls, membership.getConfig().getStorageOptions().dataDirectory()),
               clock,
@@ -174,7 +177,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Completes if the data directory is not this node's, or if the node was replaced. */
+  /**
+   * Completes if the data directory is not this node's, the node was replaced, or its release is
+   * too old.
+   */
   public CompletableFuture<IOException> getRefusal() {
     return supervisor.getRefusal().applyToEither(membership.getRetirement(), refusal -> refusal);
   }
@@ -216,7 +222,8 @@ public final class Node implements AutoCloseable {
   /** Makes one attempt at {@code Replica.createShard}, and returns whether the shard exists. */
   boolean tryCreateShard() {
     ReplicaInstance instance = supervisor.getInstance();
-    if (instance == null) {
+    FeatureLevel level = supervisor.getFeatureLevel();
+    if (instance == null || !level.acceptLevel(level.getSupportedLevel())) {
       return false;
     }
     ShardCreation result =

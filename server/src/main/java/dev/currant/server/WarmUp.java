@@ -1,5 +1,6 @@
 package dev.currant.server;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
@@ -61,7 +62,7 @@ final class WarmUp {
     try {
       for (Topology.Node entry : topology.nodes().subList(0, REGIONS.size() + 1)) {
         NodeConfig nodeConfig = new NodeConfig(createSettings(config, entry, directory), topology);
-        nodes.add(new Node(nodeConfig, credentials));
+        nodes.add(new Node(nodeConfig, credentials, FeatureLevel.NEWEST));
         nodes.getLast().startListener();
         if (entry.shard() == 0) {
           nodes.getLast().startReplica();

@@ -4,6 +4,7 @@ import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.security.Credentials;
@@ -242,7 +243,11 @@ final class NodeFaultTest {
     try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of());
         var _ = new ServerSocket(cluster.getPort("a0"), 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(
-              () -> new Node(cluster.createConfig("a0"), Credentials.createRandomCredentials()))
+              () ->
+                  new Node(
+                      cluster.createConfig("a0"),
+                      Credentials.createRandomCredentials(),
+                      FeatureLevel.NEWEST))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("port " + cluster.getPort("a0"));
     }

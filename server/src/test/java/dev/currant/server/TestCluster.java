@@ -2,12 +2,14 @@ package dev.currant.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.InitAction;
+import dev.currant.server.security.Credentials;
 import dev.currant.server.security.SecretFiles;
 import dev.currant.storage.InitMarker;
 import java.io.IOException;
@@ -38,6 +40,7 @@ public final class TestCluster implements AutoCloseable {
   private final Set<Integer> createdShards = new HashSet<>();
   private Topology topology;
   private boolean syncsTopology;
+  private int supportedLevel = FeatureLevel.NEWEST;
   private final PortRange ports = PortRange.reserveRange();
 
   public TestCluster(
@@ -112,7 +115,8 @@ public final class TestCluster implements AutoCloseable {
   /** Creates the node's shard when all its voters run for the first time. */
   public Node startNode(String nodeId) throws IOException {
     SecretFiles.createSecretFile(Files.createDirectories(directory).resolve("secret"));
-    Node node = new Node(createConfig(nodeId));
+    NodeConfig config = createConfig(nodeId);
+    Node node = new Node(config, Credentials.readCredentials(config), supportedLevel);
     nodes.put(nodeId, node);
     if (syncsTopology) {
       node.startTopologySync();
@@ -179,6 +183,11 @@ public final class TestCluster implements AutoCloseable {
   /** Makes the nodes that start from now on exchange their topologies, as processes do. */
   public void enableTopologySync() {
     syncsTopology = true;
+  }
+
+  /** Makes the nodes that start from now on act as the release of that feature level. */
+  public void setSupportedLevel(int supportedLevel) {
+    this.supportedLevel = supportedLevel;
   }
 
   public Topology getTopology() {

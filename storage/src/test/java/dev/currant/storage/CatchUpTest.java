@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.Limits;
@@ -249,6 +250,16 @@ class CatchUpTest {
 
     assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0)))
         .hasMessageContaining("fingerprint");
+  }
+
+  @Test
+  void rowsOfALaterFeatureLevelAreRefused() throws IOException {
+    shard.startNode(1);
+    donor.featureLevel = FeatureLevel.createFixed(FeatureLevel.NEWEST + 1);
+    shard.startNode(0);
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0)))
+        .hasMessageContaining("has feature level " + (FeatureLevel.NEWEST + 1));
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.TopologyPublisher;
+import dev.currant.cluster.upgrade.UpgradeFinalizer;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.InitAction;
@@ -92,6 +93,10 @@ public final class ClusterInitializer {
     if (hasFailure(replies.values()) || (checksTopology && awaitTopologyChange())) {
       return false;
     }
+    if (!new UpgradeFinalizer(topology, credentials).tryRaiseToCommonLevel()) {
+      reportOnce("waiting for all nodes to store the feature level");
+      return false;
+    }
     replies = sendAction(topology.listAllNodes(), InitAction.PREPARE);
     return !hasFailure(replies.values()) && createPreparedShards(replies);
   }
@@ -150,6 +155,12 @@ public final class ClusterInitializer {
       return true;
     }
     if (!hasFailure(replies) && !awaitTopologyChange() && publishTopology(voters)) {
+      // No other shard can tell these voters the cluster's feature level.
+      if (topology.shards().size() == 1
+          && !new UpgradeFinalizer(topology, credentials).tryRaiseToCommonLevel()) {
+        reportOnce(
+            "not all nodes have stored the feature level; run 'cluster finalize-upgrade' once all of them run");
+      }
       createShards(voters.subList(0, 1), InitAction.FORCE);
     }
     return false;

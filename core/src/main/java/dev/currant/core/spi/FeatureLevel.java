@@ -50,11 +50,13 @@ public final class FeatureLevel {
   }
 
   private final Store store;
-  private final AtomicInteger currentLevel;
+
+  /** The highest level that the cluster is known to have reached. */
+  private final AtomicInteger clusterLevel;
 
   public FeatureLevel(Store store) {
     this.store = store;
-    this.currentLevel = new AtomicInteger(store.getStoredLevel());
+    this.clusterLevel = new AtomicInteger(store.getStoredLevel());
   }
 
   /** Creates an instance that refuses every level above {@code level}. */
@@ -63,7 +65,7 @@ public final class FeatureLevel {
   }
 
   public int getLevel() {
-    return currentLevel.get();
+    return Math.min(clusterLevel.get(), store.getStoredLevel());
   }
 
   public int getSupportedLevel() {
@@ -75,18 +77,17 @@ public final class FeatureLevel {
   }
 
   public boolean isAtLeast(int level) {
-    return currentLevel.get() >= level;
+    return getLevel() >= level;
   }
 
   /**
-   * Returns whether {@code level} is durable, and otherwise starts to store it. The node uses a
-   * stored level from its next start or {@link #acceptLevel} on.
+   * Starts to store {@code level}. The node uses a stored level from its next start or {@link
+   * #acceptLevel} on.
    */
-  public boolean prepareLevel(int level) {
+  public void prepareLevel(int level) {
     if (store.getStoredLevel() < level) {
       store.requestLevel(level);
     }
-    return store.getStoredLevel() >= level;
   }
 
   /**
@@ -94,8 +95,9 @@ public final class FeatureLevel {
    * level is durable; the caller must then drop the data that came with it.
    */
   public boolean acceptLevel(int level) {
-    if (!isAtLeast(level) && prepareLevel(level)) {
-      currentLevel.accumulateAndGet(level, Math::max);
+    if (!isAtLeast(level)) {
+      clusterLevel.accumulateAndGet(level, Math::max);
+      prepareLevel(level);
     }
     return isAtLeast(level);
   }

@@ -231,6 +231,7 @@ public final class CommandExecutor {
         nodeCommands.executeHealth(session, settings.tagged);
       }
       case CONFIG -> nodeCommands.executeConfig();
+      case FEATURELEVEL -> FeatureLevelCommand.executeCommand(arguments, services, writer);
       case CLUSTER -> {
         return clusterCommands.executeCluster(session);
       }

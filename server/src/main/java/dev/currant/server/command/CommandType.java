@@ -54,6 +54,7 @@ enum CommandType {
   SLOWLOG(-2, Role.ADMIN),
   MERGETOPOLOGY(2, Role.ADMIN),
   INITSHARD(4, Role.ADMIN),
+  FEATURELEVEL(5, Role.ADMIN),
   FORCERECOVERY(1, Role.ADMIN);
 
   /** What a command does to keys. */

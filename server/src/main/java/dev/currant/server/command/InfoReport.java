@@ -2,6 +2,7 @@ package dev.currant.server.command;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
@@ -24,7 +25,7 @@ public final class InfoReport {
 
   /** {@code replicaStatus} is the result of {@code ReplicaSupervisor.describeStatus}. */
   public InfoReport(NodeServices services, Map<String, String> replicaStatus) {
-    addServerSection(services.config());
+    addServerSection(services.config(), services.getFeatureLevel());
     addClientsSection(services.resources());
     addMemorySection(Long.parseLong(replicaStatus.getOrDefault("cache_used_bytes", "0")));
     // A node forwards while it catches up, and clients would wait while this is nonzero.
@@ -70,10 +71,12 @@ public final class InfoReport {
     return text.toString();
   }
 
-  private void addServerSection(NodeConfig config) {
+  private void addServerSection(NodeConfig config, FeatureLevel featureLevel) {
     Map<String, Object> fields = getSection("Server");
     fields.put("server_name", "currant");
     fields.put("currant_version", BuildVersion.getVersion());
+    fields.put("feature_level", featureLevel.getLevel());
+    fields.put("supported_feature_level", featureLevel.getSupportedLevel());
     fields.put("redis_version", ConnectionCommands.REDIS_VERSION);
     fields.put("redis_mode", "cluster");
     fields.put("process_id", ProcessHandle.current().pid());

@@ -36,15 +36,19 @@ final class InitCommand {
     this.marker = new InitMarker(services.config().getStorageOptions().dataDirectory());
   }
 
-  static PendingReply createRequest(
-      Arguments arguments, NodeServices services, ReplyQueue replies, BlockingTasks tasks) {
-    NodeConfig config = services.config();
+  /** Checks the cluster id and the node id with which the arguments start. */
+  static void requireOwnIds(Arguments arguments, NodeConfig config) {
     String clusterId = config.getTopology().clusterId();
     if (!arguments.getText(1).equals(clusterId)
         || !arguments.getText(2).equals(config.getNode().id())) {
       throw new CommandException(
           "this is node '%s' of cluster '%s'".formatted(config.getNode().id(), clusterId));
     }
+  }
+
+  static PendingReply createRequest(
+      Arguments arguments, NodeServices services, ReplyQueue replies, BlockingTasks tasks) {
+    requireOwnIds(arguments, services.config());
     InitAction action = ACTIONS.findConstant(arguments, 3);
     if (action == null) {
       throw new CommandException(

@@ -2,6 +2,7 @@ package dev.currant.server.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.Topology;
@@ -47,6 +48,13 @@ public final class TopologyExchange {
     return readLine(socket.getInputStream());
   }
 
+  /** Starts to raise the lower of the two nodes' feature levels to the higher. */
+  static void exchangeFeatureLevel(
+      Socket socket, String clusterId, String nodeId, FeatureLevel level) throws IOException {
+    sendCommand(socket, LevelReport.formatCommand(clusterId, nodeId, level.getLevel(), 0));
+    level.acceptLevel(LevelReport.parseReply(readLine(socket.getInputStream())).currentLevel());
+  }
+
   /** Sends {@code topology} on a socket that has a read timeout, and returns the node's. */
   public static Topology exchangeTopology(
       Socket socket, @Nullable String password, Topology topology) throws IOException {
@@ -71,11 +79,12 @@ public final class TopologyExchange {
     }
   }
 
-  private static void sendCommand(Socket socket, String name, String argument) throws IOException {
+  private static void sendCommand(Socket socket, String... command) throws IOException {
     RespWriter writer = new RespWriter();
-    writer.writeArrayHeader(2);
-    writer.writeBulk(name);
-    writer.writeBulk(argument.getBytes(UTF_8));
+    writer.writeArrayHeader(command.length);
+    for (String argument : command) {
+      writer.writeBulk(argument.getBytes(UTF_8));
+    }
     socket.getOutputStream().write(writer.getBuffer(), 0, writer.getSize());
   }
 

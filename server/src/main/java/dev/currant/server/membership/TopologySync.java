@@ -1,6 +1,7 @@
 package dev.currant.server.membership;
 
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -20,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges the topology with other nodes, so that one that missed a change learns of it. A new
- * member silences the link of every node that does not know it, so exchanges are frequent only
- * while a peer is silent. The thread of {@link #runExchanges} owns all state.
+ * Exchanges the topology and the feature level with other nodes, so that one that missed a change
+ * learns of it. A new member silences the link of every node that does not know it, so exchanges
+ * are frequent only while a peer is silent. The thread of {@link #runExchanges} owns all state.
  */
 public final class TopologySync {
   private static final Logger LOG = LoggerFactory.getLogger(TopologySync.class);
@@ -49,6 +50,7 @@ public final class TopologySync {
   }
 
   private final Membership membership;
+  private final FeatureLevel featureLevel;
   private final Environment environment;
   private final Clock clock;
   private final RandomGenerator random;
@@ -63,12 +65,14 @@ public final class TopologySync {
    */
   public TopologySync(
       Membership membership,
+      FeatureLevel featureLevel,
       Environment environment,
       Clock clock,
       RandomGenerator random,
       IntSupplier silentPeerMasks,
       BooleanSupplier unreachableFlags) {
     this.membership = membership;
+    this.featureLevel = featureLevel;
     this.environment = environment;
     this.clock = clock;
     this.random = random;
@@ -193,6 +197,8 @@ public final class TopologySync {
         membership.mergeTopology(
             TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
       }
+      TopologyExchange.exchangeFeatureLevel(
+          socket, config.getTopology().clusterId(), target.id(), featureLevel);
       return health.startsWith("+");
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);

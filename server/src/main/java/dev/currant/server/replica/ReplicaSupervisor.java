@@ -77,7 +77,8 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
       EventLoop eventLoop,
       List<IoThread> ioThreads,
       @Nullable ClusterSecret secret,
-      @Nullable PeerTls tls)
+      @Nullable PeerTls tls,
+      int supportedLevel)
       throws IOException {
     this.config = config;
     this.eventLoop = eventLoop;
@@ -86,7 +87,7 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
         new FeatureLevelFile(
             config.getStorageOptions().dataDirectory(),
             config.getNodeIdentity(),
-            FeatureLevel.NEWEST,
+            supportedLevel,
             refusal::complete);
     this.featureLevel = new FeatureLevel(levelFile);
     this.links = new PeerLinks(config, eventLoop, secret, tls);

@@ -11,8 +11,10 @@ import dev.currant.cluster.reshard.Resharder;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
+import dev.currant.cluster.upgrade.UpgradeFinalizer;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +92,12 @@ public final class LocalCluster {
         directory.getTopologyFile(),
         directory.readCredentials(getNodes().getFirst().id()),
         reporter);
+  }
+
+  public UpgradeFinalizer createUpgradeFinalizer() throws IOException {
+    return new UpgradeFinalizer(
+        TopologyFile.readTopology(directory.getTopologyFile()),
+        directory.readCredentials(getNodes().getFirst().id()));
   }
 
   public static boolean containsCluster(Path root) {

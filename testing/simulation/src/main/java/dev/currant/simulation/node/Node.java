@@ -1,6 +1,7 @@
 package dev.currant.simulation.node;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -23,6 +24,10 @@ public final class Node {
   private boolean discardAllowed;
   private int discardCount;
   private @Nullable NodeProcess process;
+
+  /** Outlives a replica that stops itself, as the server does. */
+  private @Nullable FeatureLevel featureLevel;
+
   private long downUntilNanos;
   private long stopDetectionNanos;
 
@@ -32,7 +37,7 @@ public final class Node {
     this.index = index;
     this.clock = new MachineClock(context, shard.getScenario().wallSkewNanos[index]);
     this.disk = new Disk(shard.getScenario().keyCount);
-    disk.requestLevel(shard.getScenario().initialFeatureLevel);
+    disk.raiseFeatureLevel(shard.getScenario().initialFeatureLevel);
     scheduleStart();
   }
 
@@ -63,6 +68,7 @@ public final class Node {
   /** Ends the process, if there is one. The supervisor starts another. */
   void killProcess() {
     shard.getCluster().observeEnd(shard.getIndex(), this, /* wasKilled= */ true);
+    featureLevel = null;
     endReplica();
   }
 
@@ -140,7 +146,10 @@ public final class Node {
       return;
     }
     logEvent("process started, diskComplete=" + disk.isProvenComplete());
-    process = new NodeProcess(shard, this);
+    if (featureLevel == null) {
+      featureLevel = new FeatureLevel(new SimulatedLevelStore(context, this));
+    }
+    process = new NodeProcess(shard, this, featureLevel);
   }
 
   void logEvent(String text) {

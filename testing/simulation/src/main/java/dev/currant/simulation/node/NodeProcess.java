@@ -43,7 +43,7 @@ public final class NodeProcess {
   private boolean outlivedByServer;
   private long newestPacketSendNanos;
 
-  NodeProcess(Shard shard, Node node) {
+  NodeProcess(Shard shard, Node node, FeatureLevel featureLevel) {
     Scenario scenario = shard.getScenario();
     this.shard = shard;
     this.context = shard.getContext();
@@ -61,7 +61,7 @@ public final class NodeProcess {
             node.getDiskConditions(),
             node.getDisk(),
             shard.getCluster().getCommittedDeletes());
-    featureLevel = new FeatureLevel(node.getDisk());
+    this.featureLevel = featureLevel;
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             new PreemptibleClock(),

@@ -83,7 +83,12 @@ public final class ServerMachine {
               cluster.getScenario().replicas.meanPointsPerPreemption,
               cluster::reportFailure);
       process =
-          new ServerProcess(threads, host, createMembership(threads), this::findSilentPeerMask);
+          new ServerProcess(
+              threads,
+              host,
+              createMembership(threads),
+              replicaProcess.getFeatureLevel(),
+              this::findSilentPeerMask);
     }
     process.attachReplica(replicaProcess);
   }

@@ -47,16 +47,21 @@ final class ServerProcess implements ReplicaProvider, Connector {
   final RequestServer server;
 
   private final TcpHost host;
+  private final FeatureLevel featureLevel;
   private final SimulatedEventLoop timerLoop;
   private final SimulatedServerChannel listener;
   private final SimulatedTopologySync topologySync;
   private @Nullable ReplicaInstance instance;
-  private FeatureLevel featureLevel = FeatureLevel.createFixed(FeatureLevel.RELEASE_0_2);
 
   ServerProcess(
-      ServerThreads threads, TcpHost host, Membership membership, IntSupplier silentPeerMasks) {
+      ServerThreads threads,
+      TcpHost host,
+      Membership membership,
+      FeatureLevel featureLevel,
+      IntSupplier silentPeerMasks) {
     this.threads = threads;
     this.host = host;
+    this.featureLevel = featureLevel;
     NodeConfig config = membership.getConfig();
     HandbackFence handbackFence = new HandbackFence();
     ClientResources resources =
@@ -104,7 +109,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
 
   void attachReplica(NodeProcess process) {
     threads.adoptThreads(process.getScheduler());
-    featureLevel = process.getFeatureLevel();
+
     instance =
         new ReplicaInstance(
             process.getReplica(),

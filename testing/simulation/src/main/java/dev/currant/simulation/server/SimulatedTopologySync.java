@@ -23,6 +23,7 @@ final class SimulatedTopologySync implements TopologySync.Environment {
     TopologySync sync =
         new TopologySync(
             server.getServices().membership(),
+            server.getServices().getFeatureLevel(),
             this,
             threads,
             threads.context.random().split(),

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
-public final class Disk implements FeatureLevel.Store {
+public final class Disk {
   private record EntryId(int keyIndex, long version) {
     EntryId(Entry entry) {
       this(KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion());
@@ -72,18 +72,11 @@ public final class Disk implements FeatureLevel.Store {
     this.featureLevel = original.featureLevel;
   }
 
-  @Override
-  public int getSupportedLevel() {
-    return FeatureLevel.NEWEST;
-  }
-
-  @Override
-  public int getStoredLevel() {
+  public int getFeatureLevel() {
     return featureLevel;
   }
 
-  @Override
-  public void requestLevel(int level) {
+  public void raiseFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
   }
 

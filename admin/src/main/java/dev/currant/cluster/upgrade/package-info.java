@@ -1,0 +1,2 @@
+/** The last step of a rolling upgrade. */
+package dev.currant.cluster.upgrade;
