@@ -28,6 +28,10 @@
       <artifactId>currant-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-transfer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>

@@ -45,7 +45,8 @@ class ArchitectureTest {
           Map.entry("transfer", Set.of("protocol", "client")),
           Map.entry("cluster", Set.of("protocol", "core", "server", "client")),
           Map.entry(
-              "simulation", Set.of("protocol", "core", "storage", "server", "client", "history")),
+              "simulation",
+              Set.of("protocol", "core", "storage", "server", "client", "history", "transfer")),
           Map.entry("bench", Set.of("protocol", "server", "client", "history", "cluster")),
           Map.entry(
               "cli",

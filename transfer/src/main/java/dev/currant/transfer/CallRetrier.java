@@ -20,15 +20,17 @@ final class CallRetrier {
 
   <T> T retryAsyncCall(String description, Supplier<CompletableFuture<T>> call)
       throws IOException, InterruptedException {
-    return retryCall(
-        description,
-        () -> {
-          try {
-            return call.get().join();
-          } catch (CompletionException exception) {
-            throw exception.getCause() instanceof CurrantException error ? error : exception;
-          }
-        });
+    return retryCall(description, () -> awaitResult(call.get()));
+  }
+
+  /** Waits for one attempt, and throws its {@link CurrantException}. */
+  <T> T awaitResult(CompletableFuture<T> attempt) {
+    runtime.awaitCompletion(attempt);
+    try {
+      return attempt.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof CurrantException error ? error : exception;
+    }
   }
 
   /** {@code description} is the subject of the error message after the timeout. */

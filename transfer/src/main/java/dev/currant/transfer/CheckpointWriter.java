@@ -12,11 +12,13 @@ final class CheckpointWriter {
   private record PendingWrite(Checkpoint checkpoint, CompletableFuture<Boolean> succeeded) {}
 
   private final ImportJob job;
+  private final TransferRuntime runtime;
   private @Nullable PendingWrite pendingWrite;
   private long reservedRowCount;
 
-  CheckpointWriter(ImportJob job) {
+  CheckpointWriter(ImportJob job, TransferRuntime runtime) {
     this.job = job;
+    this.runtime = runtime;
   }
 
   /** Returns the index of the first row that no acknowledged checkpoint allows to be sent. */
@@ -40,6 +42,7 @@ final class CheckpointWriter {
     PendingWrite write = pendingWrite;
     if (write != null) {
       pendingWrite = null;
+      runtime.awaitCompletion(write.succeeded());
       if (!write.succeeded().join()) {
         job.writeCheckpoint(write.checkpoint());
       }

@@ -59,7 +59,8 @@ final class ClusterReader {
         "a read",
         () -> {
           BatchResult batch =
-              client.getBatch(keys.toArray(byte[][]::new), OPTIONS.withQuorum(true));
+              retrier.awaitResult(
+                  client.getBatchAsync(keys.toArray(byte[][]::new), OPTIONS.withQuorum(true)));
           List<byte @Nullable []> values = new ArrayList<>();
           for (int index = 0; index < keys.size(); index++) {
             values.add(batch.getResult(index).getValue());
@@ -107,7 +108,8 @@ final class ClusterReader {
 
   private List<KeyState> readBatch(List<Row> rows, RequestOptions options) {
     BatchResult batch =
-        client.getBatch(rows.stream().map(Row::key).toArray(byte[][]::new), options);
+        retrier.awaitResult(
+            client.getBatchAsync(rows.stream().map(Row::key).toArray(byte[][]::new), options));
     List<KeyState> states = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
       ReadResult result = batch.getResult(index);

@@ -90,7 +90,8 @@ public final class Importer {
     this(client, runtime, job, options, BATCH_ROW_COUNT);
   }
 
-  Importer(
+  /** As above, with batches of {@code batchRowCount} rows. */
+  public Importer(
       CurrantClient client,
       TransferRuntime runtime,
       ImportJob job,
@@ -100,7 +101,7 @@ public final class Importer {
     this.cluster = new ClusterReader(client, runtime);
     this.sender = new RowSender(client, runtime, options.mode(), options.purgedKeyPolicy());
     this.job = job;
-    this.checkpointWriter = new CheckpointWriter(job);
+    this.checkpointWriter = new CheckpointWriter(job, runtime);
     this.trustsRemovedShards = options.trustsRemovedShards();
     this.batchRowCount = batchRowCount;
     this.rowIntervalNanos =

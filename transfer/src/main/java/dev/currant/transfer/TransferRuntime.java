@@ -1,5 +1,7 @@
 package dev.currant.transfer;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /** The clock, sleeps and threads of a transfer. A simulation supplies its own. */
@@ -26,6 +28,15 @@ public interface TransferRuntime {
 
   /** Returns at once if {@code durationNanos} is not positive. */
   void sleepNanos(long durationNanos) throws InterruptedException;
+
+  /** Returns once {@code future} has succeeded or failed. */
+  default void awaitCompletion(CompletableFuture<?> future) {
+    try {
+      future.join();
+    } catch (CompletionException _) {
+      // The caller reads the outcome from the future.
+    }
+  }
 
   /** Returns whether other threads may parse the input. If not, the calling thread does. */
   boolean allowsReadAhead();

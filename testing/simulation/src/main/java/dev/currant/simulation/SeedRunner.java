@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import dev.currant.simulation.scenario.ImportScenarioGenerator;
 import dev.currant.simulation.scenario.JavaClientScenarioGenerator;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScenarioGenerator;
@@ -18,6 +19,7 @@ public final class SeedRunner {
   private static final int SERVER_SEED_INTERVAL = 2;
 
   private static final int JAVA_CLIENT_SEED_INTERVAL = 4;
+  private static final int IMPORT_SEED_INTERVAL = 8;
 
   private final long firstSeed;
   private final long seedCount;
@@ -59,6 +61,10 @@ public final class SeedRunner {
     if (seed % SERVER_SEED_INTERVAL == 0) {
       return ServerSimulation.runScenario(
           ServerScenarioGenerator.generateFocusedScenario(seed), traceConsumer);
+    }
+    if (seed % IMPORT_SEED_INTERVAL == 3) {
+      return ServerSimulation.runScenario(
+          ImportScenarioGenerator.generateScenario(seed), traceConsumer);
     }
     return seed % JAVA_CLIENT_SEED_INTERVAL == 1
         ? ServerSimulation.runScenario(

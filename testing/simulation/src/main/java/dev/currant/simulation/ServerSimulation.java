@@ -3,13 +3,14 @@ package dev.currant.simulation;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
-import dev.currant.client.BulkWriter;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.importer.ImportWorkload;
 import dev.currant.simulation.javaclient.JavaClientWorkload;
 import dev.currant.simulation.resp.RespWorkload;
 import dev.currant.simulation.runtime.EventQueue;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.runtime.Trace;
+import dev.currant.simulation.scenario.ImportScenario;
 import dev.currant.simulation.scenario.JavaClientScenario;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
@@ -71,6 +72,16 @@ public final class ServerSimulation {
     return new ServerSimulation(scenario, RespWorkload::new, traceConsumer).runAndCheck();
   }
 
+  /** As above, with the real importer in place of the RESP clients. */
+  public static Result runScenario(
+      ImportScenario scenario, @Nullable Consumer<String> traceConsumer) {
+    return new ServerSimulation(
+            scenario.servers(),
+            (cluster, faults) -> new ImportWorkload(cluster, scenario, faults),
+            traceConsumer)
+        .runAndCheck();
+  }
+
   /** As above, with the real Java client in place of the RESP clients. */
   public static Result runScenario(
       JavaClientScenario scenario, @Nullable Consumer<String> traceConsumer) {
@@ -127,9 +138,7 @@ public final class ServerSimulation {
   }
 
   private void awaitClients() {
-    // A bulk request whose connection has failed ends only at its expiry.
-    timeoutNanos +=
-        workload instanceof JavaClientWorkload ? BulkWriter.WRITE_DEADLINE.toNanos() : 0;
+    timeoutNanos += workload.getFinalTimeoutNanos();
     workload.startFinalRequests();
     awaitCondition("RECOVERY", workload::findUnfinishedWork, this::awaitMemoryRelease);
   }

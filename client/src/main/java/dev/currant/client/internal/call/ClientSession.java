@@ -21,7 +21,6 @@ import dev.currant.client.internal.routing.DispatcherTable;
 import dev.currant.client.internal.routing.ShardDispatcher;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
-import dev.currant.client.internal.system.Blocking;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
@@ -184,7 +183,7 @@ public final class ClientSession implements Session {
         CompletableFuture<ScanPage> previousPage =
             lastPagesByDispatcher.get(findDispatcher(routes, slot));
         if (previousPage != null) {
-          Blocking.awaitResult(() -> previousPage);
+          context.platform.awaitResult(previousPage);
         }
         CompletableFuture<ScanPage> page = scanAsync((long) slot << Integer.SIZE, 1, options);
         lastPagesByDispatcher.put(findDispatcher(routes, slot), page);
@@ -194,7 +193,7 @@ public final class ClientSession implements Session {
     NavigableMap<Integer, Long> bounds = new TreeMap<>();
     pagesByFirstSlot.forEach(
         (slot, page) -> {
-          Blocking.awaitResult(() -> page);
+          context.platform.awaitResult(page);
           SessionToken token = context.topology.createEmptyToken();
           tokens.getShardToken(findDispatcher(routes, slot).getShard()).mergeInto(token);
           bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
@@ -214,7 +213,7 @@ public final class ClientSession implements Session {
                     submitRequest(
                         routes, new GenerationRequest(getDispatcher(shardIndex), tokens, options)))
             .toList();
-    return replies.stream().map(reply -> Blocking.awaitResult(() -> reply)).toList();
+    return replies.stream().map(context.platform::awaitResult).toList();
   }
 
   public ShardDispatcher getDispatcher(int shardIndex) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public interface Platform {
   InetSocketAddress resolveAddress(String host, int port);
 
   IoThread createIoThread(String name) throws IOException;
+
+  /** Blocks an application's thread until {@code future} is complete, and throws its failure. */
+  <T> T awaitResult(CompletableFuture<T> future);
 
   /**
    * Blocks an application's thread, as {@link BlockingQueue#poll(long,

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public final class SystemPlatform implements Platform, ClientClock {
   @Override
   public InetSocketAddress resolveAddress(String host, int port) {
     return new InetSocketAddress(host, port);
+  }
+
+  @Override
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    return Blocking.awaitResult(() -> future);
   }
 
   @Override

@@ -5,25 +5,17 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.Session;
 import dev.currant.client.internal.MultiplexingClient;
-import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.JavaClientScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A process that uses one Java client at a time. */
 final class Application {
-  private static final List<Long> NEAR_CACHE_BYTES = List.of(1L << 10, 1L << 20, 1L << 20);
-  private static final List<Duration> COALESCING_INTERVALS =
-      List.of(Duration.ofNanos(200_000), Duration.ofMillis(1));
-  private static final List<Double> HEDGE_BUDGET_RATIOS = List.of(0.02, 1.0);
+
   private static final int MAX_BULK_ROW_COUNT = 30;
 
   final ClientMachine machine;
@@ -51,14 +43,16 @@ final class Application {
     this.scenario = scenario;
     this.regionIndex = regionIndex;
     this.changeFollower = new ChangeFollower(history);
-    this.machine = new ClientMachine(history.cluster, regionIndex);
+    this.machine =
+        new ClientMachine(history.cluster, regionIndex, history.scenario.meanPointsPerPreemption);
     this.monitor = new CallMonitor(context, scenario, faults, machine);
   }
 
   /** Tries until a seed answers. */
   void connectClient() {
     var _ =
-        MultiplexingClient.connectAsync(drawSettings(), machine)
+        MultiplexingClient.connectAsync(
+                machine.drawSettings(scenario.nearCacheProbability), machine)
             .whenComplete(
                 (connected, failure) -> {
                   client = connected;
@@ -143,26 +137,5 @@ final class Application {
 
   private CurrantClient getClient() {
     return Objects.requireNonNull(client);
-  }
-
-  private ClientSettings drawSettings() {
-    List<InetSocketAddress> seeds =
-        Stream.generate(() -> history.cluster.drawMachine().getAddress()).limit(3).toList();
-    return new ClientSettings(
-        seeds,
-        ServerCluster.formatRegion(regionIndex),
-        /* password= */ null,
-        /* tlsConnector= */ null,
-        /* allowsPlaintextPassword= */ false,
-        context.drawBoolean(scenario.nearCacheProbability)
-            ? context.drawElement(NEAR_CACHE_BYTES)
-            : 0,
-        /* ioThreadCount= */ 1 + context.random().nextInt(2),
-        /* maxInFlightRequests= */ 4096,
-        context.drawElement(HEDGE_BUDGET_RATIOS),
-        /* duplicatesFailoverReads= */ true,
-        /* connectTimeout= */ Duration.ofSeconds(1),
-        context.drawElement(COALESCING_INTERVALS),
-        /* callbackExecutor= */ null);
   }
 }

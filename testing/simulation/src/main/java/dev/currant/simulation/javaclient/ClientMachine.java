@@ -2,6 +2,7 @@ package dev.currant.simulation.javaclient;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.IoThread;
 import dev.currant.client.internal.platform.Platform;
@@ -12,17 +13,26 @@ import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.tcp.TcpHost;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machine of one application: its clocks, its threads, its TCP stack and their faults. */
-final class ClientMachine implements Platform, ClientClock {
+public final class ClientMachine implements Platform, ClientClock {
   private static final long MAX_SLEW_PPM = 83_333;
+  private static final List<Long> NEAR_CACHE_BYTES = List.of(1L << 10, 1L << 20, 1L << 20);
+  private static final List<Duration> COALESCING_INTERVALS =
+      List.of(Duration.ofNanos(200_000), Duration.ofMillis(1));
+  private static final List<Double> HEDGE_BUDGET_RATIOS = List.of(0.02, 1.0);
 
   final TcpHost host;
+  private final ServerCluster cluster;
+  private final int regionIndex;
 
   private final SimulationContext context;
   private final MachineClock clock;
@@ -32,12 +42,13 @@ final class ClientMachine implements Platform, ClientClock {
   private final List<ClientThread> threads = new ArrayList<>();
   private long slewPpm;
 
-  ClientMachine(ServerCluster cluster, int regionIndex) {
+  public ClientMachine(ServerCluster cluster, int regionIndex, int meanPointsPerPreemption) {
+    this.cluster = cluster;
+    this.regionIndex = regionIndex;
     this.context = cluster.getContext();
     this.host = cluster.getTcpNetwork().addHost(regionIndex);
     this.clock = new MachineClock(context, /* wallSkewNanos= */ 0);
-    this.scheduler =
-        new ProcessScheduler(context, cluster.getScenario().replicas.meanPointsPerPreemption);
+    this.scheduler = new ProcessScheduler(context, meanPointsPerPreemption);
     this.random = new Random(context.random().nextLong());
     this.epochOffsetNanos = clock.getWallNanos() - clock.readSlewedNanos();
   }
@@ -75,6 +86,11 @@ final class ClientMachine implements Platform, ClientClock {
     return threads.getLast();
   }
 
+  @Override
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    throw new IllegalStateException("a blocking call needs a coroutine");
+  }
+
   /** Interrupts every wait, so the application repeats its call in a later event. */
   @Override
   public <T> @Nullable T pollQueue(BlockingQueue<T> queue, long timeoutNanos)
@@ -93,6 +109,30 @@ final class ClientMachine implements Platform, ClientClock {
     if (suspends) {
       clock.suspendUntil(endNanos);
     }
+  }
+
+  public ClientSettings drawSettings(double nearCacheProbability) {
+    List<InetSocketAddress> seeds =
+        Stream.generate(() -> cluster.drawMachine().getAddress()).limit(3).toList();
+    return new ClientSettings(
+        seeds,
+        ServerCluster.formatRegion(regionIndex),
+        /* password= */ null,
+        /* tlsConnector= */ null,
+        /* allowsPlaintextPassword= */ false,
+        context.drawBoolean(nearCacheProbability) ? context.drawElement(NEAR_CACHE_BYTES) : 0,
+        /* ioThreadCount= */ 1 + context.random().nextInt(2),
+        /* maxInFlightRequests= */ 4096,
+        context.drawElement(HEDGE_BUDGET_RATIOS),
+        /* duplicatesFailoverReads= */ true,
+        /* connectTimeout= */ Duration.ofSeconds(1),
+        context.drawElement(COALESCING_INTERVALS),
+        /* callbackExecutor= */ null);
+  }
+
+  public void killProcess() {
+    scheduler.killThreads();
+    host.closeSockets();
   }
 
   long getPausedUntilNanos() {

@@ -2,6 +2,7 @@ package dev.currant.simulation.javaclient;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import dev.currant.client.BulkWriter;
 import dev.currant.client.RequestOptions;
 import dev.currant.history.ReadRecord;
 import dev.currant.simulation.resp.CommitLog;
@@ -91,6 +92,12 @@ public final class JavaClientWorkload implements ServerWorkload {
 
   @Override
   public void startFinalRequests() {}
+
+  /** A bulk request whose connection has failed ends only at its expiry. */
+  @Override
+  public long getFinalTimeoutNanos() {
+    return BulkWriter.WRITE_DEADLINE.toNanos();
+  }
 
   private void readUntilSuccess(int keyIndex) {
     applications

@@ -4,6 +4,7 @@ import dev.currant.core.spi.Generation;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,18 @@ public final class Shard {
     for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
       nodes.getLast().getDisk().joinNewShard(Generation.UPGRADED_IDENTITY);
+    }
+  }
+
+  /** Reboots every node with an empty disk, which {@code cluster init --force} has initialized. */
+  public void eraseDisks() {
+    long identity =
+        Generation.drawIdentity(
+            Generation.UPGRADED_IDENTITY, getNode(0).getClock().getWallNanos(), context.random());
+    for (Node node : nodes) {
+      node.rebootMachine();
+      node.replaceDisk(new Disk(scenario.keyCount));
+      node.getDisk().joinNewShard(identity);
     }
   }
 

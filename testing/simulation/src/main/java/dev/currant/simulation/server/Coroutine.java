@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  * Runs blocking code inside the tasks of a simulated event loop. The code has a virtual thread for
  * its stack, but that runs only while the simulation's thread waits for it.
  */
-final class Coroutine {
+public final class Coroutine {
   private final SimulatedEventLoop loop;
   private final Semaphore resumption = new Semaphore(0);
   private final Semaphore suspension = new Semaphore(0);
@@ -29,7 +29,7 @@ final class Coroutine {
     this.loop = loop;
   }
 
-  void startBody(Runnable body) {
+  public void startBody(Runnable body) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -48,12 +48,12 @@ final class Coroutine {
   }
 
   /** Makes the body test the condition that it waits for. */
-  void signalChange() {
+  public void signalChange() {
     loop.execute(this::resumeIfDue);
   }
 
   /** Ends the virtual thread. */
-  void stopBody() {
+  public void stopBody() {
     if (!stopped) {
       stopped = true;
       runBody();
@@ -61,7 +61,7 @@ final class Coroutine {
   }
 
   /** Blocks the body, and returns false if {@code timeoutNanos} passed first. */
-  boolean awaitCondition(BooleanSupplier condition, long timeoutNanos) {
+  public boolean awaitCondition(BooleanSupplier condition, long timeoutNanos) {
     if (!condition.getAsBoolean()) {
       long deadlineNanos = loop.ticker().nanoTime() + timeoutNanos;
       Future<?> timer = loop.schedule(this::resumeIfDue, timeoutNanos, TimeUnit.NANOSECONDS);

@@ -9,6 +9,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.ServerLayer;
+import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.storage.SimulatedRowStore;
@@ -37,6 +38,7 @@ public final class ServerCluster implements ServerLayer {
   /** Every version, in order. The nodes learn of them later. */
   private final List<Topology> topologies = new ArrayList<>();
 
+  private final List<Coroutine> coroutines = new ArrayList<>();
   private Consumer<Entry> installListener = _ -> {};
   private Runnable topologyListener = () -> {};
   private @Nullable Throwable failure;
@@ -138,8 +140,21 @@ public final class ServerCluster implements ServerLayer {
     installListener = listener;
   }
 
+  /** Returns a thread for a client's blocking code. An exception in it fails the run. */
+  public Coroutine createCoroutine() {
+    ServerThreads threads =
+        new ServerThreads(
+            context,
+            new MachineClock(context, /* wallSkewNanos= */ 0),
+            /* meanPointsPerPreemption= */ 0,
+            this::reportFailure);
+    coroutines.add(new Coroutine(threads.createEventLoop(/* preemptible= */ false)));
+    return coroutines.getLast();
+  }
+
   /** Ends the virtual threads of the processes. Call it after the run. */
   public void killProcesses() {
+    coroutines.forEach(Coroutine::stopBody);
     machines.forEach(machine -> machine.detachReplica(/* wasKilled= */ true));
   }
 

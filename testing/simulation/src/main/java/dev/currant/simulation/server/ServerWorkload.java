@@ -10,6 +10,11 @@ public interface ServerWorkload {
   /** Called once the traffic and the faults have ended, and every node is ready. */
   void startFinalRequests();
 
+  /** Returns how much longer than the cluster's recovery the remaining work may take. */
+  default long getFinalTimeoutNanos() {
+    return 0;
+  }
+
   /** Describes work that the run must still wait for. */
   Optional<String> findUnfinishedWork();
 

@@ -15,7 +15,8 @@ public record KeySpace(boolean longKeys, long keySuffix) {
   private static final int LONG_KEY_INTERVAL = 13;
 
   public static int decodeKeyIndex(byte[] buffer, int offset) {
-    return ByteBuffer.wrap(buffer).getInt(offset);
+    int keyIndex = ByteBuffer.wrap(buffer).getInt(offset);
+    return keyIndex < 0 ? JobKeyIndexes.decodeKeyIndex(buffer, offset) : keyIndex;
   }
 
   public static int decodeKeyIndex(byte[] key) {
