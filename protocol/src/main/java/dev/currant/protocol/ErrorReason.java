@@ -37,6 +37,18 @@ public enum ErrorReason {
     };
   }
 
+  /**
+   * Returns whether the node reports a longer wait in its socket than the request can have had. It
+   * then takes a stop of the sender's clock for queueing, until two probes have shown otherwise.
+   *
+   * @param elapsedNanos the part of the request's {@code timeoutNanos} that has passed at the
+   *     sender
+   */
+  public boolean isImpossibleDelay(long elapsedNanos, long timeoutNanos) {
+    return (this == EXPIRED_IN_SOCKET || this == DELAYED_IN_SOCKET)
+        && elapsedNanos < timeoutNanos / 2;
+  }
+
   /** Returns the shard's clock that the {@code detail} of an {@link #EXPIRED_WRITE} reports. */
   public static long parseShardClock(String detail) {
     return Long.parseLong(detail.substring(ErrorDetails.EXPIRED_WRITE_PREFIX.length()));

@@ -47,6 +47,9 @@ public final class ForwardedRequest extends RoutedRequest<ForwardedRequest> {
   /** The voters that refused a {@code CHANGES} because their log starts after its cursor. */
   int expiredCursorCount;
 
+  /** The attempts that a target refused for a wait that they cannot have had. */
+  int impossibleDelayCount;
+
   long sentNanos;
 
   @Nullable ObjLongConsumer<ForwardedRequest> timerHandler;

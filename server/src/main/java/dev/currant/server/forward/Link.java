@@ -112,6 +112,9 @@ final class Link implements Target {
   private boolean closed;
   private long probeSentNanos;
 
+  /** Whether the current connection has had a probe reply, even one that reported no service. */
+  private boolean established;
+
   /** When a probe was last answered or a connection last ended, or 0 before that. */
   private long reportNanos;
 
@@ -274,6 +277,12 @@ final class Link implements Target {
     }
   }
 
+  /** Sends a probe before the next request, unless one is unanswered. */
+  void probeNow(long nowNanos) {
+    detector.requestProbe(nowNanos);
+    maintainConnection(nowNanos);
+  }
+
   void sendCancellation(ForwardedRequest write) {
     beginCommand(4, IGNORED_REPLY_ID);
     writer.writeBulk("CANCELWRITE");
@@ -354,12 +363,12 @@ final class Link implements Target {
     channel = null;
     writer.clearBytes();
     long nowNanos = linkContext.getNanos();
-    boolean wasIdle = detector.isServing() && findNodeHealth(nowNanos) == null;
+    boolean wasIdle = established && findNodeHealth(nowNanos) == null;
+    established = false;
     detector.recordDisconnect(nowNanos);
     if (wasIdle) {
       // The target may have rebooted long ago, so only a new connection shows its state.
-      detector.requestProbe(nowNanos);
-      maintainConnection(nowNanos);
+      probeNow(nowNanos);
     } else {
       reportNanos = nowNanos;
     }
@@ -406,6 +415,7 @@ final class Link implements Target {
       if (report != null) {
         state = report.degraded() ? NodeState.DEGRADED : NodeState.READY;
       }
+      established = true;
       reportNanos = nowNanos;
       detector.recordProbeReply(nowNanos, state);
       listener.observeProbeReply(Link.this, report, probeSentNanos, nowNanos);

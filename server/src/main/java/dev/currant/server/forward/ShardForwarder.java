@@ -32,6 +32,9 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   private static final long TICK_MILLIS = 1;
   private static final int ALL_LINKS = -1;
 
+  /** A target bounds a request's wait in its socket by the last two probes. */
+  private static final int MAX_IMPOSSIBLE_DELAY_COUNT = 2;
+
   /** The interval between searches for cancelled writes grows with the requests to search. */
   private static final long SEARCH_INTERVAL_NANOS_PER_REQUEST = 1000;
 
@@ -108,6 +111,9 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     if (request == null || !endAttempt(request, link)) {
       return;
     }
+    if (reply.getErrorCode() != null && tryRepeatAfterProbe(request, link, reply)) {
+      return;
+    }
     Reply refusal = request.findRefusal(reply);
     if (refusal == null) {
       settleRequest(request, reply);
@@ -118,6 +124,22 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     } else {
       handleRefusal(request, link, refusal);
     }
+  }
+
+  /** An idle link has sent no probes, which would have shown a stop of this node's clock. */
+  private boolean tryRepeatAfterProbe(ForwardedRequest request, Link link, Reply error) {
+    long nowNanos = context.getNanos();
+    if (!error
+            .getReason()
+            .isImpossibleDelay(
+                nowNanos - request.sentNanos, request.deadlineNanos - request.sentNanos)
+        || ++request.impossibleDelayCount > MAX_IMPOSSIBLE_DELAY_COUNT) {
+      return false;
+    }
+    link.probeNow(nowNanos);
+    router.routeRequest(request, nowNanos);
+    router.resumeWrites(request, nowNanos);
+    return true;
   }
 
   private void handleRefusal(ForwardedRequest request, Link link, Reply refusal) {

@@ -212,7 +212,12 @@ final class WriteRouter {
       write.hasDeadline = false;
     }
     write.lane.requeueWrite(write);
-    limitWaitInLane(write);
+    if (!write.request.settings.explicitDeadline) {
+      limitWaitInLane(write);
+    } else if (!write.running && write.outcome == null) {
+      // It waits for later writes of its key, whose deadlines may be far longer.
+      limitWait(write);
+    }
   }
 
   /** Only a tagged {@code LOCAL} write can wait for another command, and reply before it. */

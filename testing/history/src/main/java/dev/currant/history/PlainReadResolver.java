@@ -2,10 +2,8 @@ package dev.currant.history;
 
 import dev.currant.protocol.Versions;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -25,7 +23,7 @@ final class PlainReadResolver {
 
   private final WrittenValuesCheck writtenValues;
   private final Map<Integer, NavigableSet<Long>> deleteVersionsByKey = new HashMap<>();
-  private final Set<Integer> keysWithUnknownDeletes = new HashSet<>();
+  private final Map<Integer, UnknownDeletes> unknownDeletesByKey = new HashMap<>();
 
   PlainReadResolver(WrittenValuesCheck writtenValues) {
     this.writtenValues = writtenValues;
@@ -37,7 +35,12 @@ final class PlainReadResolver {
           .computeIfAbsent(write.keyIndex(), _ -> new TreeSet<>())
           .add(write.version());
     } else if (write.isDelete() && write.outcome() == WriteRecord.Outcome.UNKNOWN) {
-      keysWithUnknownDeletes.add(write.keyIndex());
+      unknownDeletesByKey.computeIfAbsent(write.keyIndex(), _ -> new UnknownDeletes()).addDelete();
+    } else if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
+      UnknownDeletes deletes = unknownDeletesByKey.get(write.keyIndex());
+      if (deletes != null) {
+        deletes.addAcknowledgedWrite(write.version());
+      }
     }
   }
 
@@ -54,9 +57,18 @@ final class PlainReadResolver {
 
   /** Resolves a nil answer to the oldest state without a value from {@code minVersion} on. */
   VersionRange resolveNil(int keyIndex, long minVersion) {
-    if (minVersion == Versions.NEVER_WRITTEN || keysWithUnknownDeletes.contains(keyIndex)) {
+    if (minVersion == Versions.NEVER_WRITTEN) {
       return VersionRange.ANY;
     }
+    VersionRange range = findAcknowledgedDeletes(keyIndex, minVersion);
+    UnknownDeletes unknownDeletes = unknownDeletesByKey.get(keyIndex);
+    return unknownDeletes != null
+            && (range.highest >= minVersion || unknownDeletes.tryExplainNil(minVersion))
+        ? VersionRange.ANY
+        : range;
+  }
+
+  private VersionRange findAcknowledgedDeletes(int keyIndex, long minVersion) {
     NavigableSet<Long> versions = deleteVersionsByKey.get(keyIndex);
     if (versions == null) {
       return VersionRange.BEFORE_ALL_WRITES;

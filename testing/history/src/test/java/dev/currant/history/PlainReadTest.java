@@ -23,6 +23,10 @@ class PlainReadTest {
       slow nil                | del:1:0:1 get:-1:2:9 set:2:3:4 get:2:5:6              | ''
       nil of the older delete | set:1:0:1 del:2:2:9 set:3:2:9 del:4:2:9 get:-1:3:4 get:3:5:6 | ''
       unknown writes          | set:3:0:1 unknownSet:1:2:3 get:1:4:5 unknownDel:2:6:7 get:-1:8:9 | ''
+      late unknown delete     | unknownDel:3:0:1 set:1:2:3 get:-1:4:5 get:-1:6:7      | ''
+      write beside the nil    | set:1:0:1 unknownDel:3:2:3 set:2:4:7 get:-1:5:6 get:-1:8:9 | ''
+      two unknown deletes     | set:1:0:1 unknownDel:2:2:3 unknownDel:4:2:3 get:-1:4:5 set:3:6:7 get:-1:8:9 | ''
+      repeated unknown delete | set:1:0:1 unknownDel:2:2:3 get:-1:4:5 set:3:6:7 get:-1:8:9 | CERTAIN_READS
       stale value             | set:1:0:1 set:2:2:3 get:1:4:5                         | CERTAIN_READS
       stale nil               | del:1:0:1 set:2:2:3 get:-1:4:5                        | CERTAIN_READS
       nil without a delete    | set:1:0:1 get:-1:2:3 del:2:4:5                        | CERTAIN_READS

@@ -15,7 +15,6 @@ import dev.currant.client.internal.topology.TopologyRefresher;
 import dev.currant.client.internal.transport.NodeChannel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
-import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.resp.ReplyBuffer;
 import dev.currant.protocol.resp.RespEncoder;
@@ -315,12 +314,9 @@ public final class Connection {
         throw exception;
       }
     }
-    if (error != null
-        && nowNanos
-            < request.deadlineNanos - request.options.getDeadlineMillis() * NANOS_PER_MILLI / 2
-        && (error.getReason() == ErrorReason.EXPIRED_IN_SOCKET
-            || error.getReason() == ErrorReason.DELAYED_IN_SOCKET)) {
-      // The node takes a stop of this client's clock for queueing.
+    long timeoutNanos = request.options.getDeadlineMillis() * NANOS_PER_MILLI;
+    long elapsedNanos = nowNanos - (request.deadlineNanos - timeoutNanos);
+    if (error != null && error.getReason().isImpossibleDelay(elapsedNanos, timeoutNanos)) {
       error = CurrantException.createForCode(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_IN_SOCKET);
     }
     if (error != null

@@ -95,6 +95,9 @@ public final class ImportWorkload implements ServerWorkload {
 
   @Override
   public Optional<String> findUnfinishedWork() {
+    if (!liveWriter.isFinished()) {
+      return Optional.of("the bulk load beside the import is unfinished");
+    }
     return operator.isFinished() ? Optional.empty() : Optional.of("the import is unfinished");
   }
 

@@ -117,7 +117,10 @@ final class InputFile {
 
   /** Each key has one row, and the further rows repeat keys. */
   private List<ExpectedRow> drawRows(ImportScenario scenario) {
-    int dataKeyCount = scenario.servers().replicas.keyCount - JobKeyIndexes.INDEX_COUNT;
+    int dataKeyCount =
+        scenario.servers().replicas.keyCount
+            - JobKeyIndexes.INDEX_COUNT
+            - ImportScenario.OTHER_KEY_COUNT;
     List<ExpectedRow> rows = new ArrayList<>();
     for (int index = 0; index < scenario.rowCount(); index++) {
       int keyOffset = index < dataKeyCount ? index : context.random().nextInt(dataKeyCount);

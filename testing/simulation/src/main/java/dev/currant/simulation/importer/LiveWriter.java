@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An application that loads some of a job's keys before the job, and writes them during it. */
 final class LiveWriter {
+  private final ServerCluster cluster;
   private final SimulationContext context;
   private final KeySpace keySpace;
   private final double deleteProbability;
@@ -26,8 +27,10 @@ final class LiveWriter {
   private final BlockingProcess process;
   private @Nullable CurrantClient client;
   private long writeCount;
+  private boolean finished;
 
   LiveWriter(ServerCluster cluster, ImportCheck check) {
+    this.cluster = cluster;
     this.context = cluster.getContext();
     this.keySpace = cluster.getReplicas().getShard(0).getKeySpace();
     this.deleteProbability = cluster.getScenario().replicas.deleteProbability;
@@ -52,6 +55,8 @@ final class LiveWriter {
             writeInitialRows(valuesByKeyIndex);
           }
           onLoaded.run();
+          new ConditionalLoad(cluster, connected).loadRows();
+          finished = true;
           process.sleepNanos(Long.MAX_VALUE / 4);
         });
   }
@@ -80,6 +85,10 @@ final class LiveWriter {
               var _ =
                   writeKey(keyIndex, context.drawBoolean(deleteProbability) ? null : createValue());
             });
+  }
+
+  boolean isFinished() {
+    return finished;
   }
 
   long getWriteCount() {

@@ -2,7 +2,6 @@ package dev.currant.simulation.javaclient;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
-import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.protocol.ErrorCode;
@@ -40,6 +39,12 @@ final class CallMonitor {
    */
   private static final long MAX_SLEW_MARGIN_NANOS = 1100 * MILLISECOND;
 
+  enum CallKind {
+    READ,
+    WRITE,
+    CHANGES
+  }
+
   private final SimulationContext context;
   private final JavaClientScenario scenario;
   private final ServerFaultInjector faults;
@@ -70,6 +75,17 @@ final class CallMonitor {
       RequestOptions options,
       boolean isWrite,
       BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    awaitCall(future, options, isWrite ? CallKind.WRITE : CallKind.READ, handler);
+  }
+
+  <T> void awaitCall(
+      CompletableFuture<T> future,
+      RequestOptions options,
+      CallKind kind,
+      BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    boolean isWrite = kind == CallKind.WRITE;
+    // Only all voters together can tell that no log reaches back to a cursor.
+    boolean needsAllVoters = kind == CallKind.CHANGES && scenario.servers.mayExpireCursors();
     long startNanos = context.getNowNanos();
     callCount++;
     openBulkWriteCount += options.isBulk() ? 1 : 0;
@@ -84,12 +100,14 @@ final class CallMonitor {
                         () -> {
                           openCallCount--;
                           checkLatency(
-                              startNanos, options, isWrite, failure == null ? result : failure);
+                              startNanos, options, kind, failure == null ? result : failure);
                           if (options.isBulk()) {
                             openBulkWriteCount--;
                             recordBulkWrite();
                           }
-                          if (failure != null && !future.isCancelled()) {
+                          if (failure != null
+                              && !future.isCancelled()
+                              && !(needsAllVoters && isOutageError(failure, startNanos))) {
                             checkError((CurrantException) failure, startNanos, options, isWrite);
                           }
                           handler.accept(result, failure);
@@ -137,9 +155,19 @@ final class CallMonitor {
     return openCallCount;
   }
 
+  private boolean isOutageError(Throwable failure, long startNanos) {
+    return isClusterDisturbedSince(startNanos)
+        && (failure instanceof CurrantException.UnavailableException
+            || failure instanceof CurrantException.DeadlineException);
+  }
+
+  private boolean isClusterDisturbedSince(long timeNanos) {
+    return faults.getDisturbedUntilNanos() + SETTLING_NANOS > timeNanos;
+  }
+
   private boolean mayFail(
       ErrorCode code, long startNanos, RequestOptions options, boolean isWrite) {
-    boolean isClusterDisturbed = faults.getDisturbedUntilNanos() + SETTLING_NANOS > startNanos;
+    boolean isClusterDisturbed = isClusterDisturbedSince(startNanos);
     // A node takes a stop of the client's clock for queueing. A read must then fail over.
     long pauseEndNanos =
         machine.getPausedUntilNanos() + (isWrite || code == ErrorCode.BUSY ? SETTLING_NANOS : 0);
@@ -152,7 +180,7 @@ final class CallMonitor {
   }
 
   private void checkLatency(
-      long startNanos, RequestOptions options, boolean isWrite, @Nullable Object outcome) {
+      long startNanos, RequestOptions options, CallKind kind, @Nullable Object outcome) {
     long timeoutNanos = options.getDeadlineMillis() * MILLISECOND;
     long runningNanos = context.getNowNanos() - Math.max(startNanos, machine.getPausedUntilNanos());
     long slewMarginNanos =
@@ -160,8 +188,7 @@ final class CallMonitor {
     if (runningNanos - slewMarginNanos
             > timeoutNanos + timeoutNanos / TIMEOUT_TO_SLEW_RATIO + MAX_LATENESS_NANOS
         || (scenario.requiresReadFailover
-            && !isWrite
-            && !(outcome instanceof ChangePage)
+            && kind == CallKind.READ
             && startNanos > JavaClientScenario.EARLIEST_OUTAGE_NANOS
             && scenario.faultKinds.isEmpty()
             && runningNanos > MAX_FAILOVER_READ_NANOS)) {

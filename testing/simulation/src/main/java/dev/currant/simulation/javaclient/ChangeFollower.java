@@ -47,10 +47,13 @@ final class ChangeFollower {
     monitor.awaitCall(
         client.readChangesAsync(cursor, rowLimit, RequestOptions.DEFAULT),
         RequestOptions.DEFAULT,
-        /* isWrite= */ false,
+        CallMonitor.CallKind.CHANGES,
         (page, failure) -> {
           awaitsPage = false;
           if (failure instanceof CurrantException.InvalidRequestException) {
+            if (!history.cluster.getScenario().mayExpireCursors()) {
+              throw new Violation("CHANGES", "no purge or retention explains " + failure);
+            }
             cursor = ChangeCursor.NOW;
             subscribedNanos = NOT_SUBSCRIBED;
           } else if (page != null) {

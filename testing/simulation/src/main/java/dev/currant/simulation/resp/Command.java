@@ -49,6 +49,15 @@ final class Command {
   /** Since when the connection has had unanswered untagged commands, at most the send time. */
   long busySinceNanos;
 
+  /** Whether a node of its region may have answered before it noticed a stop of its clocks. */
+  boolean precedesStopDetection;
+
+  /** Whether a fault or a move may have affected it. */
+  boolean disturbed;
+
+  /** For a write without a reply: whether its coordinator may learn of the close late, or never. */
+  boolean mayOutliveClose;
+
   long outputOffset;
   long sentNanos;
   long receivedNanos = Long.MAX_VALUE;

@@ -6,6 +6,7 @@ import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.server.ServerMachine;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Reacts to a reply at once, with a command on the same key at another node. Random arrivals would
@@ -13,6 +14,7 @@ import java.util.List;
  */
 final class FollowUps {
   private static final double READ_PROBABILITY = 0.3;
+  private static final double INSTALL_READ_PROBABILITY = 0.04;
 
   private final History history;
   private final SimulationContext context;
@@ -25,7 +27,7 @@ final class FollowUps {
   }
 
   void observeReply(Command answered, int keyIndex) {
-    if (context.getNowNanos() >= history.cluster.getScenario().trafficEndNanos) {
+    if (!hasTraffic()) {
       return;
     }
     String errorName = answered.reply.getErrorName();
@@ -37,6 +39,58 @@ final class FollowUps {
           .events()
           .scheduleAfter(delayNanos, () -> sendCommand(new Command("CSET"), answered, keyIndex));
     }
+  }
+
+  /** Reads a row that a replica has just installed, and then reads it again in the same region. */
+  void observeInstall(int keyIndex) {
+    if (hasTraffic() && context.drawBoolean(INSTALL_READ_PROBABILITY)) {
+      context.events().scheduleAfter(0, () -> readTwiceInRegion(keyIndex));
+    }
+  }
+
+  /** Counts the keys at every node, while the nodes disagree about a step of a move. */
+  void countKeysEverywhere() {
+    for (ServerMachine node : history.cluster.listMachines()) {
+      RecordedConnection connection = connections.getConnection(node);
+      new KeyCountCheck(history).addCommand(connection, new Command("DBSIZE"));
+      connection.flushCommands(PipelineClient.DEFAULT_TIMEOUT_NANOS);
+    }
+  }
+
+  private void readTwiceInRegion(int keyIndex) {
+    int regionIndex = history.drawNode().getRegionIndex();
+    boolean deletes = context.drawBoolean(history.cluster.getScenario().replicas.deleteProbability);
+    Command secondRead =
+        new Command(deletes ? "DEL" : context.drawElement(List.of("GET", "EXISTS")));
+    sendOnNewConnection(
+        new Command("GET"),
+        regionIndex,
+        keyIndex,
+        () -> sendOnNewConnection(secondRead, regionIndex, keyIndex, () -> {}));
+  }
+
+  private void sendOnNewConnection(
+      Command command, int regionIndex, int keyIndex, Runnable onReply) {
+    RecordedConnection connection = history.openConnection(drawNodeInRegion(regionIndex));
+    connection.addKeyCommand(
+        command,
+        List.of(keyIndex),
+        () -> {
+          connection.closeConnection();
+          onReply.run();
+        });
+    connection.flushCommands(PipelineClient.DEFAULT_TIMEOUT_NANOS);
+  }
+
+  private ServerMachine drawNodeInRegion(int regionIndex) {
+    return Stream.generate(history::drawNode)
+        .filter(node -> node.getRegionIndex() == regionIndex)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean hasTraffic() {
+    return context.getNowNanos() < history.cluster.getScenario().trafficEndNanos;
   }
 
   /** Reads in the region of a stopped node while its watermarks from before the stop seem valid. */
@@ -72,12 +126,10 @@ final class FollowUps {
   }
 
   private void sendCommand(Command command, Command answered, int keyIndex) {
-    ServerMachine node = history.drawNode();
-    if (context.drawBoolean(0.5)) {
-      while (node.getRegionIndex() != answered.getConnection().node.getRegionIndex()) {
-        node = history.drawNode();
-      }
-    }
+    ServerMachine node =
+        context.drawBoolean(0.5)
+            ? drawNodeInRegion(answered.getConnection().node.getRegionIndex())
+            : history.drawNode();
     sendCommand(command, node, keyIndex);
   }
 

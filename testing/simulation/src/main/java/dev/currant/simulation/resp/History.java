@@ -9,6 +9,7 @@ import dev.currant.simulation.resp.KeyAccess.Outcome;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
+import dev.currant.simulation.server.FaultExposure;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerMachine;
@@ -37,6 +38,7 @@ public final class History {
   final List<Long> keyPositions = new ArrayList<>();
 
   final ReplyCheck replyCheck;
+  final FaultExposure faultExposure;
   private final List<TcpHost> hostsByRegion = new ArrayList<>();
   private final Map<Integer, List<KeyAccess>> accessesByKey = new TreeMap<>();
   private final long[] acknowledgedVersions;
@@ -52,6 +54,7 @@ public final class History {
     this.cluster = cluster;
     this.context = cluster.getContext();
     this.commits = commits;
+    this.faultExposure = new FaultExposure(cluster);
     this.replyCheck = new ReplyCheck(cluster.getScenario(), faults);
     Scenario scenario = cluster.getScenario().replicas;
     this.acknowledgedVersions = new long[scenario.keyCount];
@@ -113,6 +116,10 @@ public final class History {
     answeredCount++;
     command.reply = reply;
     command.receivedNanos = context.getNowNanos();
+    command.precedesStopDetection =
+        faultExposure.precedesStopDetection(
+            command.getConnection().node.getRegionIndex(), command.sentNanos);
+    command.disturbed = replyCheck.isDisturbedSince(command.sentNanos);
     if (context.trace().isLogging()) {
       context.trace().logLine(command.toString());
     }
@@ -140,10 +147,7 @@ public final class History {
   /** Returns the keys that have had a value ever since {@code versions} were acknowledged. */
   BitSet findKeysPresentSince(long[] versions) {
     BitSet presentKeys = new BitSet();
-    if (cluster.getScenario().replicas.stopsNodeClock()) {
-      // A node may then miss them in a command without CLOCK.
-      return presentKeys;
-    }
+
     for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {
       presentKeys.set(
           keyIndex,

@@ -18,7 +18,11 @@ record KeyCountCheck(History history) {
         command,
         reply -> {
           if (!reply.isError()) {
-            checkCount(command, history.findKeysPresentSince(versions), firstTopologyIndex);
+            BitSet presentKeys =
+                command.precedesStopDetection
+                    ? new BitSet()
+                    : history.findKeysPresentSince(versions);
+            checkCount(command, presentKeys, firstTopologyIndex);
             recordCount(command);
           }
         });

@@ -26,11 +26,15 @@ public final class Operator {
   /** Sends each topology of a run whose workload has no {@link History}. */
   public static void startOperator(
       ServerCluster cluster, ServerFaultInjector faults, CommitLog commits) {
-    new Operator(new History(cluster, faults, commits)).followTopologies();
+    new Operator(new History(cluster, faults, commits)).followTopologies(() -> {});
   }
 
-  void followTopologies() {
-    history.cluster.setTopologyListener(this::publishTopology);
+  void followTopologies(Runnable changeListener) {
+    history.cluster.setTopologyListener(
+        () -> {
+          publishTopology();
+          changeListener.run();
+        });
     if (history.cluster.getScenario().layout == ServerScenario.Layout.ADDED_SHARD) {
       publishTopology();
     }

@@ -24,7 +24,7 @@ final class OrderPromises {
 
   static List<OrderRule> listRules(ServerCluster cluster) {
     ServerScenario scenario = cluster.getScenario();
-    boolean stopsClocks = scenario.replicas.stopsNodeClock();
+
     List<OrderRule> rules = new ArrayList<>();
     rules.add(
         createConnectionRule(
@@ -66,9 +66,7 @@ final class OrderPromises {
             "STALE_READ",
             access -> access.outcome == Outcome.ACKNOWLEDGED,
             access ->
-                access.isRead()
-                    && !access.command.zeroConfidence
-                    && (!stopsClocks || revealsStoppedClock(access.command))));
+                access.isRead() && !access.command.zeroConfidence && !mayMissClockStop(access)));
     rules.add(
         createRealTimeRule(
             "WRITE_ORDER",
@@ -83,22 +81,22 @@ final class OrderPromises {
             /* inCommandOrder= */ false,
             access -> access.outcome == Outcome.UNKNOWN,
             access -> access.outcome == Outcome.ACKNOWLEDGED));
-    if (noticesEveryClose(cluster)) {
-      rules.add(
-          createRealTimeRule(
-              "ABANDONED_WRITE",
-              access -> access.outcome == Outcome.UNANSWERED && staysInRegion(access),
-              access -> access.outcome == Outcome.ACKNOWLEDGED));
-    }
-    if (stopsClocks) {
-      return rules;
-    }
+    rules.add(
+        createRealTimeRule(
+            "ABANDONED_WRITE",
+            access ->
+                access.outcome == Outcome.UNANSWERED
+                    && staysInRegion(access)
+                    && !access.command.mayOutliveClose,
+            access -> access.outcome == Outcome.ACKNOWLEDGED));
     if (scenario.holdsTokenlessReads) {
       rules.add(
           createRealTimeRule(
               "TOKENLESS_ORDER",
               OrderPromises::isHeldRead,
-              access -> isHeldRead(access) || access.outcome == Outcome.ACKNOWLEDGED));
+              access ->
+                  (isHeldRead(access) && !mayMissClockStop(access))
+                      || access.outcome == Outcome.ACKNOWLEDGED));
     }
     // The promise ends when the network separates the copies of a region.
     if (!scenario.hasFault(
@@ -113,7 +111,7 @@ final class OrderPromises {
               access -> findPlainReadRegion(access, scenario),
               /* inCommandOrder= */ false,
               OrderPromises::isHeldRead,
-              _ -> true));
+              access -> !mayMissClockStop(access)));
     }
     return rules;
   }
@@ -137,12 +135,6 @@ final class OrderPromises {
         name, _ -> WHOLE_CLUSTER, /* inCommandOrder= */ false, bindsLaterAccesses, isBound);
   }
 
-  /** A replica thread may stamp a write before a paused I/O thread has seen the client's close. */
-  private static boolean noticesEveryClose(ServerCluster cluster) {
-    return !cluster.getScenario().pausesIoThreads()
-        && cluster.listMachines().stream().noneMatch(ServerMachine::hasCrashedSilently);
-  }
-
   /** Another node's later write then wins only if its coordinator's clock does not lag. */
   private static boolean wasGivenUpByForwarder(KeyAccess write) {
     long stampNanos = write.minVersion - MachineClock.EPOCH_NANOS;
@@ -150,8 +142,12 @@ final class OrderPromises {
         && Math.abs(stampNanos - write.command.receivedNanos) < MAX_CLOCK_LAG_NANOS;
   }
 
-  private static boolean revealsStoppedClock(Command read) {
-    return read.quorum || read.arguments.contains("CLOCK");
+  /**
+   * Until a node hears a peer, only a quorum or {@code CLOCK} reveals that its clocks have stopped.
+   */
+  private static boolean mayMissClockStop(KeyAccess read) {
+    Command command = read.command;
+    return command.precedesStopDetection && !command.quorum && !command.arguments.contains("CLOCK");
   }
 
   private static boolean staysInRegion(KeyAccess write) {
@@ -174,6 +170,7 @@ final class OrderPromises {
     Command command = access.command;
     int readReplicaCount = scenario.replicas.getNodeCount() - scenario.replicas.replicaCount;
     if (!scenario.holdsTokenlessReads
+        && command.disturbed
         && command.getConnection().node.getRegionIndex() >= readReplicaCount) {
       return null;
     }

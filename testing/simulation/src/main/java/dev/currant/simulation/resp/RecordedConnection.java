@@ -124,6 +124,23 @@ final class RecordedConnection {
       version = (item.elements().isEmpty() ? item : item.getElement(0)).parseVersion();
     }
     history.addAccess(new KeyAccess(command, keyIndex, outcome, value != null, value, version));
+    if (outcome == Outcome.UNANSWERED) {
+      recordCloseDelay(command, keyIndex);
+      history
+          .context
+          .events()
+          .scheduleAfter(OrderRule.CLOSE_DELAY_NANOS, () -> recordCloseDelay(command, keyIndex));
+    }
+  }
+
+  private void recordCloseDelay(Command write, int keyIndex) {
+    boolean mayBeForwarded =
+        !history.cluster.getScenario().replicas.moves.isEmpty()
+            || node.getNodeIndex() != node.getRegionIndex()
+            || node.getShardIndex() != history.cluster.getReplicas().getOwner(keyIndex).getIndex();
+    write.mayOutliveClose |=
+        history.faultExposure.mayDelayClose(
+            node, mayBeForwarded, write.sentNanos, write.receivedNanos);
   }
 
   private static RespValue selectItem(Command command, int index) {

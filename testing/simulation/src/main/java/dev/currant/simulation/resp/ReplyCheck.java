@@ -20,6 +20,9 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
   /** A page waits for a worker for at least 100 ms. */
   private static final long MAX_LATENESS_NANOS = 150 * MILLISECOND;
 
+  /** A forwarding link relies on a probe reply for this long. */
+  private static final long MAX_FREEZE_DETECTION_NANOS = 200 * MILLISECOND;
+
   void checkReply(Command command) {
     checkErrors(command, command.reply);
     long deadlineNanos = command.sentNanos + command.deadlineMillis * MILLISECOND;
@@ -104,10 +107,20 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
     return command.busySinceNanos > fault.startNanos()
         && !command.local
         && !error.getErrorName().equals("UNKNOWN")
+        && !wasHeldByFrozenNode(command, error, fault)
         && !(isAtFaultyNode
             && (fault.kind() == FaultKind.FREEZE
                 || command.name.equals("DBSIZE")
                 || command.name.equals("SCAN")));
+  }
+
+  /** A write that was forwarded before the freeze was noticed cannot go to another node. */
+  private static boolean wasHeldByFrozenNode(Command command, RespValue error, Fault fault) {
+    return fault.kind() == FaultKind.FREEZE
+        && command.isWrite()
+        && command.sentNanos < fault.startNanos() + MAX_FREEZE_DETECTION_NANOS
+        && command.receivedNanos >= fault.getEndNanos()
+        && error.getText().endsWith(ErrorDetails.DELAYED_IN_SOCKET);
   }
 
   boolean isDisturbedSince(long timeNanos) {

@@ -8,19 +8,26 @@ import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerWorkload;
+import dev.currant.simulation.storage.KeySpace;
 import java.util.List;
 import java.util.Optional;
 
 /** All clients of a run with servers. */
 public final class RespWorkload implements ServerWorkload {
   private final History history;
+  private final FollowUps followUps;
   private final List<FeedReader> feedReaders;
 
   public RespWorkload(ServerCluster cluster, ServerFaultInjector faults) {
     CommitLog commits =
         new CommitLog(cluster.getContext(), cluster.getScenario().replicas.keyCount);
-    cluster.setInstallListener(commits::recordInstall);
     this.history = new History(cluster, faults, commits);
+    this.followUps = new FollowUps(history);
+    cluster.setInstallListener(
+        row -> {
+          commits.recordInstall(row);
+          followUps.observeInstall(KeySpace.decodeKeyIndex(row.getKey()));
+        });
     this.feedReaders =
         List.of(
             new FeedReader(history, SECOND / 4),
@@ -32,11 +39,10 @@ public final class RespWorkload implements ServerWorkload {
   public void scheduleTraffic() {
     ServerScenario scenario = history.cluster.getScenario();
     Operator operator = new Operator(history);
-    operator.followTopologies();
+    operator.followTopologies(followUps::countKeysEverywhere);
     scenario.serverFaults.stream()
         .filter(fault -> fault.kind() == ServerFault.Kind.FORCED_RECOVERY)
         .forEach(operator::scheduleForcedRecovery);
-    FollowUps followUps = new FollowUps(history);
     for (int count = 0; count < scenario.clientCount; count++) {
       new PipelineClient(history, followUps).scheduleTraffic();
     }

@@ -23,6 +23,7 @@ final class ShardScanner {
   private final ArrayDeque<Integer> remainingShards = new ArrayDeque<>();
   private final BitSet foundKeys = new BitSet();
   private long[] startVersions = {};
+  private boolean mayHaveStalePage;
 
   ShardScanner(History history) {
     this.history = history;
@@ -46,6 +47,7 @@ final class ShardScanner {
         .filter(topology::hasSlots)
         .forEach(context.drawBoolean(0.5) ? remainingShards::addFirst : remainingShards::addLast);
     foundKeys.clear();
+    mayHaveStalePage = false;
     startVersions = history.copyAcknowledgedVersions();
     scanNextShard();
   }
@@ -83,6 +85,7 @@ final class ShardScanner {
   }
 
   private void receivePage(Command command) {
+    mayHaveStalePage |= command.precedesStopDetection;
     command
         .reply
         .getElement(1)
@@ -100,7 +103,7 @@ final class ShardScanner {
     }
     BitSet missingKeys = history.findKeysPresentSince(startVersions);
     missingKeys.andNot(foundKeys);
-    if (!missingKeys.isEmpty()) {
+    if (!missingKeys.isEmpty() && !mayHaveStalePage) {
       throw new Violation("SCAN", "keys %s are missing after %s".formatted(missingKeys, command));
     }
     scheduleTraffic();

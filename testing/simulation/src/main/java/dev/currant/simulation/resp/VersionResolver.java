@@ -18,14 +18,16 @@ record VersionResolver(CommitLog commits) {
     for (KeyAccess access : accesses.reversed()) {
       Command command = access.command;
       Object order = command.tagged ? command : command.getConnection();
-      KeyAccess successor =
-          access.outcome == Outcome.REFUSED ? null : successorsByOrder.put(order, access);
       if (access.value != null) {
-        resolveValue(access, access.value, successor);
+        resolveValue(access, access.value, successorsByOrder.get(order));
       } else if (access.isRead()) {
         resolveReadWithoutValue(access);
       } else if (access.outcome == Outcome.ACKNOWLEDGED) {
         resolveDelete(access);
+      }
+      // Any other access was refused or replaced, or has no reply that would tell.
+      if (access.minVersion != KeyAccess.NO_VERSION) {
+        successorsByOrder.put(order, access);
       }
     }
   }

@@ -18,6 +18,9 @@ public record ImportScenario(
     int batchRowCount,
     long maxRowsPerSecond,
     List<Interruption> interruptions) {
+  /** The highest key indexes are in no input. */
+  public static final int OTHER_KEY_COUNT = 4;
+
   /** The program that wrote the input. */
   public enum InputKind {
     CSV_EXPORT,

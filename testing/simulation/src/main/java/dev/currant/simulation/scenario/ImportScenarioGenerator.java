@@ -25,7 +25,8 @@ public final class ImportScenarioGenerator {
             ? WriteMode.REPLACE
             : choices.drawElement(List.of(WriteMode.BACKFILL, WriteMode.DELETE));
     int dataKeyCount = choices.drawInt(8, 60);
-    servers.replicas.keyCount = JobKeyIndexes.INDEX_COUNT + dataKeyCount;
+    servers.replicas.keyCount =
+        JobKeyIndexes.INDEX_COUNT + dataKeyCount + ImportScenario.OTHER_KEY_COUNT;
     servers.replicas.heartbeatNanos = 20 * MILLISECOND;
     // A tombstone does not show who wrote it.
     servers.replicas.deleteProbability = mode == WriteMode.DELETE ? 0 : 0.3;

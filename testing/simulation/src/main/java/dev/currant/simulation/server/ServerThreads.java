@@ -70,6 +70,10 @@ final class ServerThreads implements Clock {
     }
   }
 
+  long getPausedUntilNanos() {
+    return scheduler.getPausedUntilNanos();
+  }
+
   void killThreads() {
     scheduler.killThreads();
   }

@@ -39,6 +39,10 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     thread.pauseUntil(timeNanos);
   }
 
+  long getPausedUntilNanos() {
+    return thread.getPausedUntilNanos();
+  }
+
   /** Runs {@code handler} when the thread next polls its sockets. */
   void submitSocketEvent(Runnable handler) {
     thread.offerInput(handler);

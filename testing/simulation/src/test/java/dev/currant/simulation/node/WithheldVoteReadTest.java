@@ -48,7 +48,7 @@ class WithheldVoteReadTest {
         () -> !"0".equals(source.getReplica(1).describeStatus().get("pending_entries")));
     source.killNode(0, 10_000);
     // Its watermarks expire. The handoff times out 380 ms after the seal.
-    source.runFor(50);
+    source.runFor(100);
   }
 
   @ParameterizedTest
@@ -63,7 +63,7 @@ class WithheldVoteReadTest {
   @Test
   void readFailsWithoutTheWatermarkOfAPeerThatMayHaveVoted() {
     source.getLink(2, 1).cutCount++;
-    source.runFor(100);
+    source.runFor(50);
 
     assertThat(readKey(new RequestOptions())).isCompletedExceptionally();
   }
