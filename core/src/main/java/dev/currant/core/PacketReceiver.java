@@ -75,13 +75,16 @@ final class PacketReceiver {
   /** Fills {@link #header} and returns the sections, or null if the packet must be dropped. */
   private @Nullable List<PacketSection> decodePacket(ByteBuffer buffer, long nowNanos) {
     try {
-      header.decodeFrom(buffer, local.config.shardFingerprint());
+      int senderLevel =
+          PacketHeader.decodeFeatureLevel(buffer.mark(), local.config.shardFingerprint());
+      if (!local.environment.featureLevel().acceptLevel(senderLevel)) {
+        return null;
+      }
+      header.decodeFrom(buffer.reset(), local.config.shardFingerprint());
       if (!parts.peers.containsPeer(header.senderIndex)) {
         throw new IllegalArgumentException("sender index " + header.senderIndex + " is no peer's");
       }
-      return local.environment.featureLevel().acceptLevel(header.featureLevel)
-          ? PacketSection.decodeSections(buffer)
-          : null;
+      return PacketSection.decodeSections(buffer);
     } catch (IllegalArgumentException | BufferUnderflowException exception) {
       if (nowNanos >= nextWarningNanos) {
         nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;

@@ -26,9 +26,6 @@ public final class PacketHeader {
   /** Until its first purge or loss, a shard's purge state is sent as its identity alone. */
   private static final int HAS_IDENTITY_ONLY = 64;
 
-  /** The sender's {@link FeatureLevel}. */
-  public int featureLevel = FeatureLevel.RELEASE_0_2;
-
   public long shardFingerprint;
   public int senderIndex;
 
@@ -72,7 +69,7 @@ public final class PacketHeader {
   }
 
   public void encodeTo(ByteBuffer buffer) {
-    buffer.put((byte) (FEATURE_LEVEL_OFFSET + featureLevel));
+    buffer.put((byte) (FEATURE_LEVEL_OFFSET + FeatureLevel.RELEASE_0_2));
     buffer.putLong(shardFingerprint).put((byte) senderIndex);
     for (long incarnation : incarnations) {
       buffer.putLong(incarnation);
@@ -96,18 +93,24 @@ public final class PacketHeader {
     packet[0] = (byte) (FEATURE_LEVEL_OFFSET + featureLevel);
   }
 
-  public void decodeFrom(ByteBuffer buffer, long expectedFingerprint) {
-    featureLevel = buffer.get() - FEATURE_LEVEL_OFFSET;
+  /** Decodes the first two fields, which every release keeps, and returns the sender's level. */
+  public static int decodeFeatureLevel(ByteBuffer buffer, long expectedFingerprint) {
+    int featureLevel = buffer.get() - FEATURE_LEVEL_OFFSET;
     if (featureLevel < FeatureLevel.RELEASE_0_2) {
       throw new IllegalArgumentException(
           "the sender has peer protocol version %d of a release before 0.2.0; stop all such nodes, and upgrade them"
               .formatted(featureLevel + FEATURE_LEVEL_OFFSET));
     }
-    shardFingerprint = buffer.getLong();
-    if (shardFingerprint != expectedFingerprint) {
+    if (buffer.getLong() != expectedFingerprint) {
       throw new IllegalArgumentException(
           "the sender has another cluster id, slot map, shard, replica_count or write_quorum");
     }
+    return featureLevel;
+  }
+
+  public void decodeFrom(ByteBuffer buffer, long expectedFingerprint) {
+    decodeFeatureLevel(buffer, expectedFingerprint);
+    shardFingerprint = expectedFingerprint;
     senderIndex = buffer.get();
     for (int index = 0; index < incarnations.length; index++) {
       incarnations[index] = buffer.getLong();
