@@ -12,6 +12,13 @@ from safety_checks import find_denial, is_late_backfill
 MINIMUM_SUCCESS_RATIO = 0.99
 REQUEST_KINDS = ("reads", "writes", "bulk writes")
 UNDISTURBED_MOVE_PHASES = ("reshard_without_fault", "isolate_key_during_flash_sale")
+ROLLING_UPGRADE_PHASES = (
+    "upgrade_nodes_in_turn",
+    "downgrade_nodes_in_turn",
+    "upgrade_with_kills",
+    "downgrade_with_kills",
+    "finalize_upgrade",
+)
 # Allows for the client's link, retransmissions on it, and scheduling delay.
 REPLY_GRACE_MS = 2000
 # From docs/commands.md: after a pause of 300 ms, a node refuses writes for 100 ms.
@@ -138,6 +145,14 @@ def check_undisturbed_moves(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
     for name, counts in outcomes.items():
         if name.startswith(UNDISTURBED_MOVE_PHASES) and counts[OK] < counts.total():
             yield f"{counts.total() - counts[OK]} of {name} failed: {counts.most_common(5)}"
+
+
+def check_rolling_upgrade(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
+    """A rolling upgrade fails no read of the Java client."""
+    for phase_name in ROLLING_UPGRADE_PHASES:
+        counts = outcomes.get(f"{phase_name} Java reads", Counter())
+        if counts[OK] < counts.total():
+            yield f"Java reads of {phase_name} failed: {counts.most_common(5)}"
 
 
 def check_deadlines(requests: list[Request], timeline: Timeline) -> Iterator[str]:

@@ -260,6 +260,9 @@ class Cluster:
         launcher = LAUNCHER if node_id in self.upgraded_node_ids else None
         await self.run_command("start-node", node_id, launcher=launcher)
 
+    async def wait_until_dead(self, node_id: str) -> None:
+        await wait_for_exit([self._read_nodes()[node_id]["pid"]])
+
     async def wait_until_serving(self, node_id: str) -> None:
         start_ns = self._down_since_ns.pop(node_id)
         pid = self._read_nodes()[node_id]["pid"]

@@ -28,7 +28,7 @@
 - Permissions: A request above its role gets `NOAUTH` or `NOPERM`, and has no effect.
 - Availability: In each phase, 99% each of the reads, the writes and the bulk writes succeed while
   their node runs and reaches W serving replicas. Java calls count apart, and their reads need no
-  particular node. A move without a fault fails no request.
+  particular node. A move without a fault fails no request, and a rolling upgrade no Java read.
 - Coverage: A window is filled, each phase has all three kinds of request, each negative control
   finds violations, `bulk` produces sorted files, and the near caches hit.
 
@@ -106,6 +106,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "permissions": safety_checks.check_permissions(history, index),
         "availability": availability.check_availability(outcomes),
         "moves without a fault": availability.check_undisturbed_moves(outcomes),
+        "reads in a rolling upgrade": availability.check_rolling_upgrade(outcomes),
         "coverage": check_coverage(recording, groups, outcomes, control_counts),
         "coverage of the scenario": check_scenario_coverage(recording, scenario),
     }

@@ -32,10 +32,6 @@ Operations:
 - `replace_paused_node`: `cluster replace-node` for a paused node, which then wakes with requests in
   its sockets and has to exit.
 - `erase_original_nodes`: After the replacement, each other node restarts on an empty disk.
-- `upgrade_all_nodes`: All nodes stop, one region by `kill -9`, and start on this release. Faults
-  follow.
-- `upgrade_nodes_in_turn`: A new and then an old node runs without peers. The new ones have to log
-  why.
 
 Java clients:
 
@@ -58,7 +54,7 @@ the last are recorded.
   wakes.
 - `erase_all_read_replicas`, `erase_one_region`: `kill -9`, and a restart on empty disks.
 
-purge_faults.py and reshard_faults.py describe the phases of their scenarios.
+purge_faults.py, reshard_faults.py and upgrade.py describe the phases of their scenarios.
 """
 
 import asyncio
@@ -105,7 +101,7 @@ MAX_FINAL_PASS_COUNT = 10
 
 Phase = Callable[[], Awaitable[None]]
 PhaseSet = Literal[
-    "faults", "operations", "replacement", "upgrade", "mixed", "purge", "reshard", "moves"
+    "faults", "operations", "replacement", "upgrade", "mixed", "rolling", "purge", "reshard", "moves"
 ]
 LoadType = type[Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad]
 
@@ -128,7 +124,7 @@ class Scenario:
     phase_names: tuple[str, ...] = ()
 
     def needs_previous_release(self) -> bool:
-        return self.phase_set in ("upgrade", "mixed")
+        return self.phase_set in ("upgrade", "mixed", "rolling")
 
     def is_resharding(self) -> bool:
         return self.phase_set in ("reshard", "moves")
@@ -155,7 +151,12 @@ SCENARIOS = {
     ),
     "secure": Scenario("always", shard_count=2, is_secure=True),
     "upgrade": Scenario("always", shard_count=2, phase_set="upgrade"),
-    "upgrade-mixed": Scenario("always", phase_set="mixed"),
+    "upgrade-mixed": Scenario(
+        "always", shard_count=2, settings=NO_REPAIR, phase_set="mixed", has_migration_load=True
+    ),
+    "upgrade-rolling": Scenario(
+        "always", phase_set="rolling", has_java_load=True, has_read_replicas=True
+    ),
     "operations": Scenario("always", phase_set="operations"),
     "replacement": Scenario("always", phase_set="replacement"),
     "near-cache": Scenario("always", shard_count=2, has_java_load=True, has_migration_load=True),
@@ -416,21 +417,38 @@ def list_phases(
     if isinstance(cluster, ConfiguredCluster):
         phases = [cluster.replace_paused_node, cluster.erase_original_nodes, bursts.run_flash_sale]
     if scenario.needs_previous_release():
-        upgrade = Upgrade(cluster, seed)
-        is_mixed = scenario.phase_set == "mixed"
-        phases = [
-            upgrade.upgrade_nodes_in_turn if is_mixed else upgrade.upgrade_all_nodes,
-            faults.freeze_nodes,
-            faults.restore_old_disks,
-            faults.erase_all_copies_but_one,
-            faults.lose_packets,
-            faults.kill_all_nodes,
-        ]
+        phases = list_upgrade_phases(scenario.phase_set, Upgrade(cluster, seed), faults)
     if scenario.phase_names:
         phases = [phase for phase in phases if phase.__name__ in scenario.phase_names]
     if scenario.is_purging:
         phases.insert(0, purge_faults.purge_after_backfills)
     return [faults.run_without_fault, *phases, *last_phases]
+
+
+def list_upgrade_phases(phase_set: PhaseSet, upgrade: Upgrade, faults: Faults) -> list[Phase]:
+    if phase_set == "rolling":
+        return [
+            upgrade.upgrade_nodes_in_turn,
+            upgrade.downgrade_nodes_in_turn,
+            upgrade.upgrade_with_kills,
+            upgrade.downgrade_with_kills,
+            upgrade.upgrade_nodes_in_turn,
+            upgrade.finalize_upgrade,
+            upgrade.start_previous_release,
+            faults.freeze_nodes,
+        ]
+    disk_faults: list[Phase] = [faults.restore_old_disks, faults.erase_all_copies_but_one]
+    all_faults = [faults.freeze_nodes, *disk_faults, faults.lose_packets, faults.kill_all_nodes]
+    if phase_set == "upgrade":
+        return [upgrade.upgrade_all_nodes, *all_faults, upgrade.finalize_upgrade]
+    return [
+        upgrade.upgrade_one_region,
+        *disk_faults,
+        upgrade.upgrade_with_second_voter_down,
+        *all_faults,
+        upgrade.finalize_with_dead_node,
+        upgrade.start_previous_release,
+    ]
 
 
 async def are_digests_equal(cluster: Cluster) -> bool:
