@@ -43,8 +43,10 @@ public final class NodeProcess {
 
         WarmUp.runWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")));
       }
-      node.startListener();
-      LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
+      if (!node.getRefusal().isDone()) {
+        node.startListener();
+        LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
+      }
       IOException refusal = node.getRefusal().get();
       if (config.getNode().isReadReplica()) {
         stopNode(node, drainDelay);

@@ -90,7 +90,7 @@ public final class FeatureLevelFile implements FeatureLevel.Store {
       DurableFiles.createDirectory(dataDirectory);
       DurableFiles.writeFileAtomically(
           dataDirectory.resolve(FILE_NAME), (level + "\n").getBytes(ISO_8859_1));
-      LOG.info("Stored feature level {}; earlier releases now refuse this data directory", level);
+      LOG.info("Stored feature level {} in {}", level, dataDirectory);
     }
     storedLevel = Math.max(level, fileLevel);
   }
