@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from connection import Connection, Endpoint, TimedReply
 from records import (
+    CLIENT_TIMEOUT_MESSAGE,
     DEFAULT_CONFIDENCE,
     DEFAULT_DEADLINE_MS,
     MALFORMED,
@@ -222,7 +223,7 @@ def send_arguments(
 
     async def await_deadline() -> TimedReply:
         await asyncio.sleep((command.deadline_ms or DEFAULT_DEADLINE_MS) / 1000)
-        return ErrorReply("UNKNOWN the client gave up"), time.monotonic_ns()
+        return ErrorReply(CLIENT_TIMEOUT_MESSAGE), time.monotonic_ns()
 
     asyncio.get_running_loop().call_later(command.delay_s, connection.send_command, arguments)
     return asyncio.create_task(await_deadline())

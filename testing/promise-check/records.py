@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 OK = "OK"
 MALFORMED = "MALFORMED"
+CLIENT_TIMEOUT_MESSAGE = "UNKNOWN the client gave up"
 DEFAULT_CONFIDENCE = 0.999
 DEFAULT_DEADLINE_MS = 1000
 # From docs/migration.md: every backfill has a lower version.

@@ -4,7 +4,8 @@
   a runtime exception.
 - Durability: Every replica ends with every acknowledged write and every version that was read, or a
   newer one.
-- Write order: Versions are unique, and above those of all writes acknowledged earlier.
+- Write order: Versions are unique, and above those of all writes of the shard that a node had
+  answered with `OK` or `UNKNOWN`.
 - Abandoned writes: A write that got `UNKNOWN` never replaces an acknowledged one that its session
   sent later.
 - Values: Each value and tombstone belongs to an earlier write of its key that was not refused, byte
@@ -15,6 +16,8 @@
   Pipelines and overlapping Java writes keep their order per key.
 - Confidence: Never below the requested one. `watermark`, `quorum`, `lease` and confidence 1 are
   never stale.
+- Plain reads: `GET`, `MGET` and `EXISTS` are never stale, and no read of that kind or write that
+  starts after one of them is older than it.
 - Deadlines: A running node answers a tagged request within 2 s of its deadline.
 - Scans, replies: A scan lists exactly the live keys. Replies have the documented shapes and error
   codes.
@@ -47,6 +50,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import availability
 import client_checks
+import order_checks
 import purge_checks
 import safety_checks
 from bursts import FOLLOWER_DEADLINE_MS
@@ -81,6 +85,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "exceptions in node logs": iter(recording.logged_exceptions),
         "1 durability": safety_checks.check_durability(history, index, recording.final_reads),
         "1 write order": safety_checks.check_write_order(index),
+        "1 order in a shard": order_checks.check_shard_write_order(index, scenario.is_resharding()),
         "1 abandoned writes": safety_checks.check_abandoned_writes(
             history, index, recording.final_reads
         ),
@@ -90,6 +95,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "4 default sessions": client_checks.check_default_sessions(operations, index),
         "5 confidence": safety_checks.check_confidence(history.reads, index),
         "5 deadlines": availability.check_deadlines(history.requests, timeline),
+        "6 plain reads": order_checks.check_plain_reads(history.reads, index),
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
         "backfills": client_checks.check_backfills(index),
@@ -158,6 +164,9 @@ def count_control_violations(
         )
         controls["CONFIDENCE 0 judged at 0.999"] = safety_checks.check_windows(
             {(DEFAULT_CONFIDENCE, scope): flags for (_, scope), flags in groups.items()}
+        )
+        controls["CONFIDENCE 0 judged as linearizable"] = order_checks.check_linearizability(
+            (read for read in history.reads if read.request.requested_confidence == 0), index
         )
         controls["sessions without tokens"] = safety_checks.check_sessions(
             filter(is_control, operations), index
