@@ -2,12 +2,12 @@
 
 import asyncio
 import base64
-import contextlib
 import json
+import re
 import time
 from pathlib import Path
 
-from cluster import Cluster, ClusterError, run_launcher
+from cluster import Cluster, ClusterError, run_launcher, wait_until
 from records import Export, History, Request, Write
 from replies import build_value, parse_value_id
 
@@ -33,21 +33,38 @@ class Transfers:
         file = self._cluster.directory / "import.jsonl"
         rows = ({"key": k, "value": build_value(k, v, 0).decode()} for k, v in value_ids.items())
         file.write_text("".join(json.dumps(row) + "\n" for row in rows))
-        arguments = [file, f"--rate={IMPORT_ROWS_PER_S}", f"--checkpoint-dir={file.parent}"]
+        arguments = [file, f"--rate={IMPORT_ROWS_PER_S}"]
 
         async def restart_node(delay_s: float) -> None:
             await asyncio.sleep(delay_s)
             await self._cluster.kill_nodes("a0")
             await self._cluster.restart_nodes("a0")
 
+        async def is_importer_connected() -> bool:
+            """The importer learns of b0 from its only seed, which must run until then."""
+            reply = await self._cluster.call_node("b0", "CLIENT", "LIST")
+            return isinstance(reply, bytes) and re.search(rb" topology=\d", reply) is not None
+
+        async def is_importer_disconnected() -> bool:
+            return not await is_importer_connected()
+
+        async def has_imported_rows() -> bool:
+            reply = await self._cluster.call_node("a0", "GET", f"imported:{IMPORT_ROWS_PER_S}")
+            return isinstance(reply, bytes)
+
         async def restart_node_twice() -> None:
+            await wait_until("the second import is connected", is_importer_connected)
             sending_start_s = time.monotonic() + RESUME_DELAY_S
             await restart_node(3)
             await restart_node(sending_start_s + 3 - time.monotonic())
 
         start_ns = time.monotonic_ns()
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(run_tool(self._cluster, "import", *arguments), timeout=3)
+        first_run = asyncio.create_task(run_tool(self._cluster, "import", *arguments))
+        try:
+            await wait_until("the first import has stored rows", has_imported_rows)
+        finally:
+            first_run.cancel()
+        await wait_until("the first import is disconnected", is_importer_disconnected)
         await asyncio.gather(run_tool(self._cluster, "import", *arguments), restart_node_twice())
         request = Request("SET", start_ns, time.monotonic_ns())
         self._history.writes += [Write(request, k, v, None) for k, v in value_ids.items()]
@@ -75,7 +92,7 @@ class Transfers:
     async def restore_backup(self, target: Cluster) -> None:
         """Records the restored rows as an export of the original cluster during the backup."""
         assert self._backup_period_ns is not None
-        await run_tool(target, "restore", self._backup_file, f"--checkpoint-dir={target.directory}")
+        await run_tool(target, "restore", self._backup_file)
         restored = await export_rows(target)
         self._history.exports.append(Export(*self._backup_period_ns, restored.value_ids))
 
