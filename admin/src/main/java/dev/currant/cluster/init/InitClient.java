@@ -26,12 +26,17 @@ public record InitClient(String clusterId, ClientCredentials credentials) {
   }
 
   /**
-   * Makes one attempt to create a shard that owns no slots, and so has no rows to lose. Does
-   * nothing if a voter has its data.
+   * Makes one attempt to create a shard that owns no slots. Does nothing if a voter has its data.
+   *
+   * @throws ErasedShardException if the shard has owned slots before, and no voter has its data
    */
-  public void tryCreateUnusedShard(List<Topology.Node> voters) {
+  public void tryCreateUnusedShard(Topology topology, int shardIndex) throws ErasedShardException {
+    List<Topology.Node> voters = topology.getReplicas(shardIndex);
     if (sendAction(voters, InitAction.STATUS).values().stream()
         .allMatch(reply -> reply.state != null && reply.state != InitState.HAS_DATA)) {
+      if (topology.hasFormerSlots(shardIndex)) {
+        throw new ErasedShardException(List.of(shardIndex));
+      }
       sendAction(voters.subList(0, 1), InitAction.PREPARE);
       sendAction(voters.subList(0, 1), InitAction.CREATE);
     }

@@ -138,7 +138,9 @@ public final class Resharder {
             .filter(shard -> !topology.hasSlots(shard))
             .toList();
     InitClient initClient = new InitClient(topology.clusterId(), publisher.credentials());
-    newShards.forEach(shard -> initClient.tryCreateUnusedShard(topology.getReplicas(shard)));
+    for (int shard : newShards) {
+ initClient.tryCreateUnusedShard(topology, shard);
+}
     List<NodeStatus> statuses =
         probeNodes(
             newShards.stream().flatMap(shard -> topology.listMembers(shard).stream()).toList());

@@ -347,6 +347,19 @@ public record Topology(
     return !shards.get(shardIndex).slots().isEmpty();
   }
 
+  /**
+   * Returns whether the shard has given up slots. The record of a slot names only its first and its
+   * previous owner, so this misses an added shard whose former slots have all moved again.
+   */
+  public boolean hasFormerSlots(int shardIndex) {
+    int addedStep = shards.get(shardIndex).addedStep();
+    return resharding.movedRanges().stream()
+        .anyMatch(
+            range ->
+                (range.previousShard() == shardIndex && range.epoch() > addedStep)
+                    || (range.initialShard() == shardIndex && addedStep == 0));
+  }
+
   /** Returns the moves that have been chosen, and whose slots have not been handed off yet. */
   public List<SlotMove> listActiveMoves() {
     return resharding.activeMoves();

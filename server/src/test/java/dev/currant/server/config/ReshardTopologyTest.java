@@ -65,6 +65,19 @@ class ReshardTopologyTest {
   }
 
   @Test
+  void emptiedShardHasFormerSlotsUnlessItIsAddedAgain() {
+    SlotMove returningMove = new SlotMove(3, 3, 1, SECOND_MOVE.slots());
+    Topology emptied =
+        applyNextStep(MOVED, 4, List.of(), returningMove).completeMove(returningMove);
+    Topology regrown =
+        applyNextStep(applyNextStep(emptied, 3, List.of()), 4, List.of(createNode("a3", 3, 0)));
+
+    assertThat(List.of(GROWN, emptied, regrown))
+        .map(topology -> topology.hasFormerSlots(3))
+        .containsExactly(false, true, false);
+  }
+
+  @Test
   void versionsConvergeInAnyOrderAndSurviveTheFile() {
     SlotMove returningMove = new SlotMove(3, 3, 1, SECOND_MOVE.slots());
     Topology emptied =
