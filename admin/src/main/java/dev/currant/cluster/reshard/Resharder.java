@@ -139,8 +139,8 @@ public final class Resharder {
             .toList();
     InitClient initClient = new InitClient(topology.clusterId(), publisher.credentials());
     for (int shard : newShards) {
- initClient.tryCreateUnusedShard(topology, shard);
-}
+      initClient.tryCreateUnusedShard(topology, shard);
+    }
     List<NodeStatus> statuses =
         probeNodes(
             newShards.stream().flatMap(shard -> topology.listMembers(shard).stream()).toList());

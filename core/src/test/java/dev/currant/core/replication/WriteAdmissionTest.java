@@ -24,27 +24,39 @@ class WriteAdmissionTest {
   private static final byte[] KEY = {1};
 
   private final List<String> outcomes = new ArrayList<>();
+  private final LocalReplica local =
+      new LocalReplica(
+          TestReplicas.createConfig(),
+          TestReplicas.createEnvironment(null),
+          TestReplicas.EMPTY_STATE,
+          TestReplicas.createMoves());
+  private final PeerSet peers = new PeerSet(local);
+  private final GroupCommit commit = new GroupCommit(local, peers);
+  private final WriteAdmission admission =
+      new WriteAdmission(
+          local,
+          peers,
+          new EntryTable(3, 2),
+          commit,
+          new BulkPacer(local, peers, commit, () -> 0),
+          new RowBatchQueue(local, peers),
+          _ -> outcomes.add("admitted"));
+
+  /** No peer has answered, so every queued write is too late. */
+  @Test
+  void earlyRefusalDoesNotProlongTheOverload() {
+    admission.admitOrQueueWrite(createWrite("queued", new RequestOptions(), false), 0);
+    admission.admitWrites(0);
+    assertThat(outcomes).containsExactly("queued BUSY");
+    WriteRequest write = createWrite("later", new RequestOptions(), false);
+
+    assertThat(admission.exceedsCapacity(write, 0, 200 * MILLISECOND)).isTrue();
+    assertThat(admission.exceedsCapacity(write, 0, 400 * MILLISECOND)).isFalse();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void bulkWriteBehindLaterDeadlineIsRefusedAtHalfItsOwn(boolean isBatch) {
-    LocalReplica local =
-        new LocalReplica(
-            TestReplicas.createConfig(),
-            TestReplicas.createEnvironment(null),
-            TestReplicas.EMPTY_STATE,
-            TestReplicas.createMoves());
-    PeerSet peers = new PeerSet(local);
-    GroupCommit commit = new GroupCommit(local, peers);
-    WriteAdmission admission =
-        new WriteAdmission(
-            local,
-            peers,
-            new EntryTable(3, 2),
-            commit,
-            new BulkPacer(local, peers, commit, () -> 0),
-            new RowBatchQueue(local, peers),
-            _ -> outcomes.add("admitted"));
     WriteRequest second = createBulkWrite("second", isBatch, 2 * SECOND);
     admission.admitOrQueueWrite(createBulkWrite("first", isBatch, 20 * SECOND), 0);
     admission.admitOrQueueWrite(second, 0);
@@ -81,11 +93,15 @@ class WriteAdmissionTest {
   }
 
   private WriteRequest createBulkWrite(String name, boolean isBatch, long timeoutNanos) {
-    RowBatch rows = new RowBatch(0);
-    assertThat(rows.tryAddRow(KEY, KEY, 0)).isTrue();
     RequestOptions options = new RequestOptions();
     options.bulk = true;
     options.timeoutNanos = timeoutNanos;
+    return createWrite(name, options, isBatch);
+  }
+
+  private WriteRequest createWrite(String name, RequestOptions options, boolean isBatch) {
+    RowBatch rows = new RowBatch(0);
+    assertThat(rows.tryAddRow(KEY, KEY, 0)).isTrue();
     return new WriteRequest(
         isBatch ? new WriteRequest.Batch(rows) : new WriteRequest.SingleRow(KEY, KEY),
         options,

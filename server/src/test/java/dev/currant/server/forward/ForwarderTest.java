@@ -96,6 +96,16 @@ final class ForwarderTest {
     assertThat(far.commandNames.contains("CSET")).isNotEqualTo(sentToNear);
   }
 
+  /** A machine that loses power closes no connection. */
+  @Test
+  void writeAvoidsANodeThatDiedWhileItsLinkWasIdle() throws Exception {
+    Thread.sleep(1_000);
+    near.mode = Mode.FROZEN;
+
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    assertThat(near.commandNames).doesNotContain("CSET");
+  }
+
   @Test
   void pageFailsOverWhenAnItemIsRefused() {
     near.mode = Mode.REFUSE;
