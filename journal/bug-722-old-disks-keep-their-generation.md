@@ -1,12 +1,26 @@
-# Bug 722: W old disks lose writes, and keep their generation (open)
+# Bug 722: W old disks lose writes, and keep their generation (fixed in part)
 
 **Found by** a model tester, who put back two old data directories, and started the third voter empty. It exceeds the assumption on disks.
 
-**Effect.** `GENERATION` is unchanged, so neither an import nor a read replica notices the loss.
+**Effect.** `GENERATION` was unchanged, so neither an import nor a read replica noticed the loss.
 
-**Cause.** An old disk looks like one that lost power. Only a voter with an empty or damaged disk records a loss, and only while W voters are recovering. Here the old disks vote first.
+**Cause.** An old disk looks like one that lost power. Only a voter with an empty or damaged disk recorded a loss, and only while W voters were recovering. Here the old disks voted first.
 
-**No fix was tried.** With three old disks nothing shows the loss. With two, they could record one on seeing the empty peer, but then every reboot beside a wiped voter would rebuild the read replicas and stop imports.
-The runbook says to put back one directory only.
+**Fix.** Members send a `DiskReport` to each recovering voter. While W voters recover on unproven disks, each of them records a loss if it has any of this evidence:
 
-**Test.** `GenerationTest.knownIssueWriteQuorumOfOldDisksKeepsItsGeneration`.
+| Evidence | Case |
+|---|---|
+| One of them has an empty or damaged disk. | The tester's |
+| One's log ends before the highest clock in its completeness marker. | Directories put back without a reboot |
+| A read replica's `visibleThrough` is above what W of the disks can have promised. It follows N-W+1 voters, so a power loss leaves at most W-1 behind it. | All voters restored from disk snapshots |
+
+**Rejected, by reasoning:** a new generation after every recovery of W unproven disks. That needs no evidence and misses nothing. But each power loss of two regions, and each reboot of a one-machine cluster,
+would rebuild the read replicas, and an interrupted import could go on only with `--restart`, which overwrites live writes. That would harm runs within the assumption for the sake of one outside it.
+
+**What remains.** All disks are old, all machines have rebooted, and no read replica is heard before the voters have caught up. The voters then have exactly the files and packets of a power loss at the time of the copies.
+A read replica that returns later keeps the lost rows. A voter that restarts during that recovery has logged later clocks, and no longer counts as behind.
+
+**Tests.** In `GenerationTest`: `twoOldDisksBesideAnEmptyOneBeginAGeneration`, `oldDisksBehindAReadReplicaBeginAGeneration`, `powerLossKeepsTheGeneration`, and the expected failure `knownIssueOldDisksWithoutAWitnessKeepTheirGeneration`.
+`RecoveryTest.oldCopyIsIncompleteAndItsClockMovesOn` covers the marker.
+
+**Cost.** 18 bytes per heartbeat to a recovering voter. A reboot during another voter's rebuild now always begins a generation; before, that depended on which of them finished first.

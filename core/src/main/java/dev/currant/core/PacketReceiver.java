@@ -8,6 +8,7 @@ import dev.currant.core.replication.GenerationFilter.Verdict;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.DiskReport;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.HoldReport;
@@ -50,6 +51,10 @@ final class PacketReceiver {
     List<PacketSection> sections = decodePacket(buffer, nowNanos);
     if (sections != null && mergeIncarnations()) {
       Peer peer = parts.peers.getPeer(header.senderIndex);
+      if (echoesFutureTime(sections)) {
+        stopRestoredReplica("has received a packet that this replica has not sent");
+        return;
+      }
       // No stream may open before the disk was compared with the peer's purge state.
       if (header.omitsPurgeState && !peer.isReachable(nowNanos)) {
         return;
@@ -70,6 +75,22 @@ final class PacketReceiver {
         applySection(peer, section, nowNanos);
       }
     }
+  }
+
+  private boolean echoesFutureTime(List<PacketSection> sections) {
+    for (PacketSection section : sections) {
+      if (section instanceof PeerStatus status && status.echoNanos() > local.getNowNanos()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** This process may run from a restored memory snapshot, and so lack votes that it has cast. */
+  private void stopRestoredReplica(String evidence) {
+    LOGGER.warn("A peer {}; the replica stops, and its disk counts as old", evidence);
+    local.environment.log().withdrawCompletenessProof();
+    stopAction.run();
   }
 
   /** Fills {@link #header} and returns the sections, or null if the packet must be dropped. */
@@ -128,8 +149,7 @@ final class PacketReceiver {
         local.incarnations[index] = drawIncarnationAbove(header.incarnations[index]);
         parts.peers.resetAllPeers();
       } else {
-        LOGGER.warn("A peer knows a higher incarnation of this node; the replica stops");
-        stopAction.run();
+        stopRestoredReplica("knows a higher incarnation of this node");
         return false;
       }
     }
@@ -205,6 +225,7 @@ final class PacketReceiver {
         parts.writes.recordEchoes();
       }
       case HoldReport report -> peer.recordHoldReport(report, nowNanos);
+      case DiskReport report -> parts.recovery.diskEvidence.receiveReport(peer, report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);

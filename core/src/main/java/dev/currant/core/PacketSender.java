@@ -137,6 +137,7 @@ final class PacketSender {
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();
       sender.sendSegments(peer.writer, nowNanos);
+      parts.recovery.diskEvidence.writeReport(peer);
       new Watermark(
               sender.getIdentity(),
               sender.getSegmentCount(),

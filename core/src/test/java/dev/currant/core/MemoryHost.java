@@ -17,6 +17,7 @@ import dev.currant.core.spi.PeerTransport;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
@@ -37,7 +38,7 @@ import java.util.function.LongConsumer;
  * A replica whose disk is in memory, and instant unless it is stalled. Owned by the test's thread;
  * another may own {@link #reader}.
  */
-final class MemoryHost implements RowStore, CatchUpSource {
+final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   final Replica replica;
   final ReplicaReader reader;
 
@@ -49,6 +50,8 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   /** While set, a fetch that starts never ends. */
   boolean fetchStalled;
+
+  boolean isProofWithdrawn;
 
   /** Runs after each read of a row. */
   Runnable rowReadListener = () -> {};
@@ -75,7 +78,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
             tasks::add,
             transport,
             (_, _, _) -> {},
-            this::appendBatch,
+            this,
             this,
             this,
             FeatureLevel.createFixed(FeatureLevel.NEWEST));
@@ -193,7 +196,13 @@ final class MemoryHost implements RowStore, CatchUpSource {
     return () -> {};
   }
 
-  private void appendBatch(LogBatch batch, Runnable onDurable) {
+  @Override
+  public void withdrawCompletenessProof() {
+    isProofWithdrawn = true;
+  }
+
+  @Override
+  public void appendBatch(LogBatch batch, Runnable onDurable) {
     batch.pendingEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
     batch.committedEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
     flushes.add(onDurable);

@@ -103,6 +103,7 @@ class RecoveryTest extends SingleNodeFixture {
     for (int start = 0; start < 2; start++) {
       node.restartStorage();
       assertThat(getState()).isEqualTo(new RecoveredState(newClock, oldClock, false, List.of()));
+      assertThat(node.storage.isDiskLost()).isTrue();
     }
   }
 
@@ -129,6 +130,7 @@ class RecoveryTest extends SingleNodeFixture {
     for (int start = 0; start < 2; start++) {
       node.restartStorage();
       assertThat(getState()).isEqualTo(new RecoveredState(lastClock, lastClock, false, List.of()));
+      assertThat(node.storage.isDiskLost()).isFalse();
     }
   }
 

@@ -31,6 +31,9 @@ public final class LocalReplica {
   public final RecentVersions recentVersions;
   public final TimerQueue timers = new TimerQueue();
 
+  /** No watermark of an earlier incarnation is above this clock, unless the disk is old. */
+  public final long startClock;
+
   /** The newest known incarnation of each voter, this one included; 0 if none is known. */
   public final long[] incarnations;
 
@@ -47,7 +50,6 @@ public final class LocalReplica {
   public long backlogStartNanos = Times.DISTANT_FUTURE;
 
   private volatile ReplicaState state = ReplicaState.RECOVERING;
-  private final long startClock;
   private final boolean hadShardData;
   private boolean hasCreatedShard;
   private boolean diskComplete;

@@ -24,6 +24,8 @@ public final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
   private static final long REPORT_INTERVAL_NANOS = 10 * Times.SECOND;
 
+  public final DiskEvidence diskEvidence;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final GroupCommit commit;
@@ -40,7 +42,6 @@ public final class Recovery {
   private final long earliestVotingNanos;
 
   private RecoveryState state = new CatchingUp();
-  private boolean diskLost;
   private volatile long votingStartClock;
   private long nextReportNanos;
 
@@ -56,7 +57,8 @@ public final class Recovery {
     this.replicator = replicator;
     this.lossAgreement = replicator.lossAgreement;
     this.generations = generations;
-    this.quorum = new RecoveryQuorum(local, peers);
+    this.diskEvidence = new DiskEvidence(local, peers);
+    this.quorum = new RecoveryQuorum(local, peers, diskEvidence);
     this.wallClocks = new WallClockQuorum(local, peers);
     this.earliestVotingNanos =
         local.getNowNanos() + local.config.maxHoldNanos() - VoteHold.START_HOLD_NANOS;
@@ -81,13 +83,14 @@ public final class Recovery {
 
   /** See {@code Replica.markDiskLost}. */
   public void markDiskLost() {
-    diskLost = true;
+    diskEvidence.markDiskLost();
   }
 
   /** Takes every transition whose condition holds. */
   public void advanceState(long nowNanos) {
     if (!local.config.isReadReplica()) {
       wallClocks.adjustShardTime(nowNanos);
+      diskEvidence.observeWallClock(nowNanos);
     }
     while (tryTransition(nowNanos)) {
       LOGGER.debug("The recovery has entered {}", state);
@@ -237,9 +240,7 @@ public final class Recovery {
    * packet, before this replica votes.
    */
   private void recordPossibleLoss(long nowNanos) {
-    if (!diskLost
-        || quorum.isShardNew()
-        || 1 + quorum.countRecoveringPeers(nowNanos) < local.config.writeQuorum()) {
+    if (quorum.isShardNew() || !quorum.mayHaveLostWriteQuorum(nowNanos)) {
       return;
     }
     if (local.getVisibleThrough() > 0) {
@@ -282,6 +283,10 @@ public final class Recovery {
     }
     if (lacksMovedRows() && quorum.holdsEveryCommittedEntry()) {
       return "the rows of slots that moved to this shard";
+    }
+    if (quorum.countRestoredVoters() > 0) {
+      return "caught up from %d of %d peers; needs more, since a voter's wall clock lags or has jumped ahead, as after a restored memory snapshot"
+          .formatted(quorum.countAskedPeers(), voterCount - 1);
     }
     return "caught up from %d of %d peers; needs %d with a complete disk or else more%s"
         .formatted(

@@ -7,21 +7,24 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the peers from which a recovering voter has caught up. Owned by the replica thread. */
 final class RecoveryQuorum {
   private final LocalReplica local;
   private final PeerSet peers;
+  private final DiskEvidence evidence;
 
   /** By replica index: the synchronized stream of a peer whose disk may be old or empty. */
   private final @Nullable IncomingStream[] unprovenStreams;
 
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
 
-  RecoveryQuorum(LocalReplica local, PeerSet peers) {
+  RecoveryQuorum(LocalReplica local, PeerSet peers, DiskEvidence evidence) {
     this.local = local;
     this.peers = peers;
+    this.evidence = evidence;
     this.unprovenStreams = new IncomingStream[local.config.replicaCount()];
   }
 
@@ -51,8 +54,15 @@ final class RecoveryQuorum {
     int unaskedCount = local.config.replicaCount() - 1 - countAskedPeers();
     int unprovenCount =
         (local.isDiskComplete() ? 0 : 1)
-            + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
+            + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer))
+            + countRestoredVoters();
     return unaskedCount + Math.min(unprovenCount, writeQuorum - 1) < writeQuorum;
+  }
+
+  /** Returns how many asked disks have a proof of completeness that may itself be old. */
+  int countRestoredVoters() {
+    return evidence.countRestoredVoters(
+        local.isDiskComplete(), peer -> isCounted(peer) && hasCompleteDisk(peer));
   }
 
   /** Returns whether the voter that created the shard has yet to serve for the first time. */
@@ -65,10 +75,16 @@ final class RecoveryQuorum {
     return peers.countPeers(this::isCounted);
   }
 
-  /** Returns how many asked peers are themselves recovering on a disk that may be old or empty. */
-  int countRecoveringPeers(long nowNanos) {
-    return peers.countPeers(
-        peer -> isCounted(peer) && !hasCompleteDisk(peer) && !peer.isReachableVoter(nowNanos));
+  /**
+   * Returns whether this voter and W-1 asked peers are recovering on unproven disks, and a power
+   * loss alone does not explain that.
+   */
+  boolean mayHaveLostWriteQuorum(long nowNanos) {
+    Predicate<Peer> isRecovering =
+        peer -> isCounted(peer) && !hasCompleteDisk(peer) && !peer.isReachableVoter(nowNanos);
+    return !local.isDiskComplete()
+        && 1 + peers.countPeers(isRecovering) >= local.config.writeQuorum()
+        && evidence.showsLostDisk(isRecovering);
   }
 
   /**

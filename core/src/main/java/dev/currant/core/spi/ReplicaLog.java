@@ -8,4 +8,7 @@ public interface ReplicaLog {
    * failed write or flush, {@code onDurable} never runs and the owner discards the replica.
    */
   void appendBatch(LogBatch batch, Runnable onDurable);
+
+  /** Makes the next start treat the disk as possibly old, whatever batch is still in flight. */
+  void withdrawCompletenessProof();
 }

@@ -6,7 +6,8 @@ import java.util.List;
 
 /** One decoded {@link Section} of a packet. */
 public sealed interface PacketSection
-    permits HoldReport,
+    permits DiskReport,
+        HoldReport,
         PeerStatus,
         PurgeStep,
         StreamAck,
@@ -63,6 +64,7 @@ public sealed interface PacketSection
           switch (section) {
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
+            case DISK_REPORT -> DiskReport.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);

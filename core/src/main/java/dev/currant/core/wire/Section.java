@@ -15,7 +15,8 @@ public enum Section {
   PURGE_STEP(7),
   /** As {@link #SEGMENT}, with the XOR of that segment and two earlier ones. */
   SEGMENT_PARITY(8),
-  HOLD_REPORT(9);
+  HOLD_REPORT(9),
+  DISK_REPORT(20);
 
   /**
    * A section with this code or a higher one continues with an unsigned 16-bit length. A release

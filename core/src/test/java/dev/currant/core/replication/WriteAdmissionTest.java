@@ -45,10 +45,11 @@ class WriteAdmissionTest {
   /** No peer has answered, so every queued write is too late. */
   @Test
   void earlyRefusalDoesNotProlongTheOverload() {
-    admission.admitOrQueueWrite(createWrite("queued", new RequestOptions(), false), 0);
+    admission.admitOrQueueWrite(
+        createWrite("queued", new RequestOptions(), false, Times.DISTANT_PAST), 0);
     admission.admitWrites(0);
     assertThat(outcomes).containsExactly("queued BUSY");
-    WriteRequest write = createWrite("later", new RequestOptions(), false);
+    WriteRequest write = createWrite("later", new RequestOptions(), false, 0);
 
     assertThat(admission.exceedsCapacity(write, 0, 200 * MILLISECOND)).isTrue();
     assertThat(admission.exceedsCapacity(write, 0, 400 * MILLISECOND)).isFalse();
@@ -96,16 +97,17 @@ class WriteAdmissionTest {
     RequestOptions options = new RequestOptions();
     options.bulk = true;
     options.timeoutNanos = timeoutNanos;
-    return createWrite(name, options, isBatch);
+    return createWrite(name, options, isBatch, 0);
   }
 
-  private WriteRequest createWrite(String name, RequestOptions options, boolean isBatch) {
+  private WriteRequest createWrite(
+      String name, RequestOptions options, boolean isBatch, long submitNanos) {
     RowBatch rows = new RowBatch(0);
     assertThat(rows.tryAddRow(KEY, KEY, 0)).isTrue();
     return new WriteRequest(
         isBatch ? new WriteRequest.Batch(rows) : new WriteRequest.SingleRow(KEY, KEY),
         options,
-        0,
+        submitNanos,
         new AtomicLong(),
         new RequestCallback<>() {
           @Override

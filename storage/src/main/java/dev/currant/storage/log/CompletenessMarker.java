@@ -24,12 +24,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The clock of the last acknowledged batch, in a memory-mapped file outside the data directory. It
- * survives the process but not the kernel, so a log that ends at this clock is not an old copy.
- * Thread-safe.
+ * survives the process but not the kernel, so a log that ends at this clock is not an old copy. A
+ * memory snapshot does contain it. So it also ends with a step of the wall clock, which follows the
+ * restore of a snapshot, and changes the kernel's boot time. Thread-safe.
  */
 public final class CompletenessMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CompletenessMarker.class);
-  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final String BOOT_TIME_PREFIX = "btime ";
   private static final int BOOT_ID_OFFSET = 0;
   private static final int LAST_CLOCK_OFFSET = 8;
   private static final int HIGHEST_CLOCK_OFFSET = 16;
@@ -45,12 +46,17 @@ public final class CompletenessMarker implements AutoCloseable {
    * @throws IOException if an earlier marker may exist, and can be neither updated nor deleted
    */
   public CompletenessMarker(Path directory, String clusterId, String nodeId) throws IOException {
+    this(directory, clusterId, nodeId, Path.of("/proc"));
+  }
+
+  CompletenessMarker(Path directory, String clusterId, String nodeId, Path procDirectory)
+      throws IOException {
     String name = clusterId.length() + ":" + clusterId + ":" + nodeId;
     Path path = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".marker");
     MemorySegment mapped;
     try {
       createPrivateDirectory(directory);
-      mapped = mapFile(path, arena);
+      mapped = mapFile(path, arena, readBootHash(procDirectory));
     } catch (IOException | UnsupportedOperationException error) {
       if (Files.isDirectory(directory) && !Files.notExists(path, NOFOLLOW_LINKS)) {
         deleteOutdatedMarker(path);
@@ -105,9 +111,21 @@ public final class CompletenessMarker implements AutoCloseable {
     }
   }
 
-  private static MemorySegment mapFile(Path path, Arena arena) throws IOException {
-    UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
-    long bootHash = bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits();
+  private static long readBootHash(Path procDirectory) throws IOException {
+    UUID bootId =
+        UUID.fromString(
+            Files.readString(procDirectory.resolve("sys/kernel/random/boot_id")).strip());
+    Path statFile = procDirectory.resolve("stat");
+    long bootSeconds =
+        Files.readAllLines(statFile).stream()
+            .filter(line -> line.startsWith(BOOT_TIME_PREFIX))
+            .mapToLong(line -> Long.parseLong(line.substring(BOOT_TIME_PREFIX.length())))
+            .findFirst()
+            .orElseThrow(() -> new IOException(statFile + " has no btime"));
+    return bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits() ^ bootSeconds;
+  }
+
+  private static MemorySegment mapFile(Path path, Arena arena, long bootHash) throws IOException {
     try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
       if (channel.size() != FILE_BYTES) {
         // Allocates the block now: a store to a sparse page of a full file system raises SIGBUS.

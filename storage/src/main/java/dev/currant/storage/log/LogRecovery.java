@@ -37,8 +37,11 @@ public final class LogRecovery {
     private final RecoveredState state;
     private final LogScan scan;
     private final GenerationStore generations;
+    private final boolean isBehindMarker;
 
-    private RecoveredLog(RecoveredState state, LogScan scan, GenerationStore generations) {
+    private RecoveredLog(
+        RecoveredState state, LogScan scan, GenerationStore generations, boolean isBehindMarker) {
+      this.isBehindMarker = isBehindMarker;
       this.state = state;
       this.scan = scan;
       this.generations = generations;
@@ -48,9 +51,12 @@ public final class LogRecovery {
       return state;
     }
 
-    /** Returns whether no verified batch of the log follows a finished recovery. */
+    /**
+     * Returns whether the log is an old copy, or has no verified batch from after a finished
+     * recovery.
+     */
     public boolean isDiskLost() {
-      return !scan.hasCompleteBatch();
+      return isBehindMarker || !scan.hasCompleteBatch();
     }
 
     GenerationStore getGenerations() {
@@ -201,7 +207,8 @@ public final class LogRecovery {
         new RecoveredState(
             clock, visibleThrough, diskComplete, pendingEntries, purgeState, hasShardData),
         scan,
-        generations);
+        generations,
+        scan.getLastClock() < marker.getHighestClock());
   }
 
   /**

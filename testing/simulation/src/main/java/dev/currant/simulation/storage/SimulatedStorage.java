@@ -33,6 +33,7 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
   private final List<Consumer<LogBatch>> nextBatchListeners = new ArrayList<>();
   private @Nullable LogBatch batchInFlight;
   private boolean flushFailed;
+  private boolean isProofWithdrawn;
   private long logPinEndNanos;
   private long throttleEndNanos;
 
@@ -100,6 +101,9 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
     disk.persistBatch(
         batch,
         row -> disk.getManifest().isObsolete(row) && slotCopies.getManifest().isObsolete(row));
+    if (isProofWithdrawn) {
+      disk.discardCompletenessProof();
+    }
   }
 
   public SlotCopies getSlotCopies() {
@@ -127,6 +131,12 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
     context
         .events()
         .scheduleAfter(flushNanos + conditions.throttleNanos, () -> finishFlush(batch, onDurable));
+  }
+
+  @Override
+  public void withdrawCompletenessProof() {
+    isProofWithdrawn = true;
+    disk.discardCompletenessProof();
   }
 
   private void finishFlush(LogBatch batch, Runnable onDurable) {

@@ -169,16 +169,69 @@ class GenerationTest {
     assertNoVoterVotes();
   }
 
-  /** An expected failure: see journal/bug-722-old-disks-keep-their-generation.md. */
-  @Test
-  void knownIssueWriteQuorumOfOldDisksKeepsItsGeneration() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoOldDisksBesideAnEmptyOneBeginAGeneration(int emptyIndex) {
     startShard(3, 2);
     Generation generation = shard.getReplica(0).getGeneration();
     shard.writeKey(NEW_KEY, VALUE);
+    shard.runFor(100);
+    shard.killNode(3, 5000);
+
+    listVoters().forEach(this::restoreOldDisk);
+    eraseDisk(emptyIndex);
+    shard.runUntil(() -> shard.getNode(emptyIndex).getProcess() != null);
+    shard.getReplica(emptyIndex).markDiskLost();
+    shard.pauseCatchUp(emptyIndex, 3000);
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).isEmpty();
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+    assertThat(shard.getReplica(0).getGeneration()).isNotEqualTo(generation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 2", "5, 3"})
+  void oldDisksBehindAReadReplicaBeginAGeneration(int voterCount, int writeQuorum) {
+    startShard(voterCount, writeQuorum);
+    Generation generation = shard.getReplica(0).getGeneration();
+    shard.writeKey(NEW_KEY, VALUE);
+    shard.runFor(2000);
 
     listVoters().forEach(this::restoreOldDisk);
 
-    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).doesNotContain(0, 1, 2);
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).isEmpty();
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(voterCount + 1);
+    assertThat(shard.getReplica(0).getGeneration()).isNotEqualTo(generation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "3, 2, 0", "3, 2, 2000", "5, 3, 1500"})
+  void powerLossKeepsTheGeneration(int voterCount, int writeQuorum, int intervalMillis) {
+    startShard(voterCount, writeQuorum);
+    Generation generation = shard.getReplica(0).getGeneration();
+
+    for (int index = 0; index < voterCount; index++) {
+      shard.killNode(index, 2000 + (long) (voterCount - index) * intervalMillis);
+      shard.getNode(index).rebootMachine();
+      shard.runFor(intervalMillis);
+    }
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(voterCount + 1);
+    assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
+  }
+
+  /** An expected failure: see journal/bug-722-old-disks-keep-their-generation.md. */
+  @Test
+  void knownIssueOldDisksWithoutAWitnessKeepTheirGeneration() {
+    startShard(3, 2);
+    Generation generation = shard.getReplica(0).getGeneration();
+    shard.writeKey(NEW_KEY, VALUE);
+    shard.runFor(2000);
+    shard.killNode(3, 5000);
+
+    listVoters().forEach(this::restoreOldDisk);
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).containsExactly(3);
     assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
   }
 
