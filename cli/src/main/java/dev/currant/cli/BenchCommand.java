@@ -103,7 +103,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--stock-routing",
       paramLabel = "MODE",
-      description = "How a stock client splits a page: shard, slot or forward.")
+      description = "Where a stock client sends a page: shard, slot, forward or read_replica.")
   private @Nullable String stockRouting;
 
   @Option(

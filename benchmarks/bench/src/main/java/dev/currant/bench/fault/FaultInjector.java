@@ -7,6 +7,7 @@ import dev.currant.bench.scenario.Scenario;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.reshard.ReshardTarget;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -29,6 +31,9 @@ final class FaultInjector {
   /** After the undo, or once the node serves, clients get this long to reconnect. */
   private static final double SETTLE_SECONDS = 1;
 
+  private static final double MIN_PAUSE_SECONDS = 0.05;
+  private static final double MAX_PAUSE_SECONDS = 0.2;
+  private static final double PAUSE_INTERVAL_SECONDS = 1;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
@@ -60,7 +65,8 @@ final class FaultInjector {
     cluster.copyDataDirectory(nodeId, snapshotDirectory.resolve(nodeId));
   }
 
-  void runNodeFault(Fault.OfNode fault) throws IOException, InterruptedException {
+  void runNodeFault(Fault.OfNode fault, SplittableRandom random)
+      throws IOException, InterruptedException {
     String nodeId = fault.formatNodeId(regions);
     boolean losesDisk = fault.kind() == Fault.Kind.WIPE || fault.kind() == Fault.Kind.RESTORE;
     int permitCount = losesDisk && fault.copyIndex() == 0 ? 1 : 0;
@@ -70,19 +76,23 @@ final class FaultInjector {
     nodeLock.acquire();
     permits.acquire(permitCount);
     FaultPeriod period = periodStarter.apply(fault);
-    injectNodeFault(fault.kind(), nodeId);
-    Timeline.sleepSeconds(fault.durationSeconds());
+    Closeable injection = injectNodeFault(fault.kind(), nodeId);
+    Timeline timeline = new Timeline(System.nanoTime());
+    while (fault.kind() == Fault.Kind.REPEATED_PAUSE
+        && (timeline.getElapsedSeconds() < fault.durationSeconds()
+            || (fault.lastsUntilBulkEnds() && bulkTrafficEnd.getCount() > 0))) {
+      double startSeconds = timeline.getElapsedSeconds();
+      try (Closeable _ = injectNodeFault(Fault.Kind.PAUSE, nodeId)) {
+        Timeline.sleepSeconds(random.nextDouble(MIN_PAUSE_SECONDS, MAX_PAUSE_SECONDS));
+      }
+      timeline.sleepUntil(startSeconds + PAUSE_INTERVAL_SECONDS);
+    }
+    timeline.sleepUntil(fault.durationSeconds());
     if (fault.lastsUntilBulkEnds()) {
       bulkTrafficEnd.await();
     }
     period.markUndone();
-    if (fault.kind() == Fault.Kind.PAUSE) {
-      cluster.resumeNode(nodeId);
-    } else if (fault.kind() == Fault.Kind.SLOW_DISK) {
-      Files.delete(getSlowDiskMarker(nodeId));
-    } else {
-      cluster.startNode(nodeId);
-    }
+    injection.close();
     cluster.waitUntilServing(List.of(nodeId), RECOVERY_TIMEOUT);
     period.markServing();
     endPeriod(period);
@@ -112,19 +122,30 @@ final class FaultInjector {
     }
   }
 
-  private void injectNodeFault(Fault.Kind kind, String nodeId) throws IOException {
-    if (kind == Fault.Kind.PAUSE) {
-      cluster.pauseNode(nodeId);
-      return;
+  /** Closing the result undoes the fault. */
+  private Closeable injectNodeFault(Fault.Kind kind, String nodeId) throws IOException {
+    switch (kind) {
+      case PAUSE -> {
+        cluster.pauseNode(nodeId);
+        return () -> cluster.resumeNode(nodeId);
+      }
+      case REPEATED_PAUSE -> {
+        return () -> {};
+      }
+      case SLOW_DISK -> {
+        Path marker = Files.createFile(getSlowDiskMarker(nodeId));
+        return () -> Files.delete(marker);
+      }
+      case STARVE -> {
+        return new CpuStarvation(cluster.getNode(nodeId).pid())::close;
+      }
+      case RESTART -> cluster.stopNode(nodeId);
+      default -> killNode(kind, nodeId);
     }
-    if (kind == Fault.Kind.SLOW_DISK) {
-      Files.createFile(getSlowDiskMarker(nodeId));
-      return;
-    }
-    if (kind == Fault.Kind.RESTART) {
-      cluster.stopNode(nodeId);
-      return;
-    }
+    return () -> cluster.startNode(nodeId);
+  }
+
+  private void killNode(Fault.Kind kind, String nodeId) throws IOException {
     cluster.killNode(nodeId);
     if (kind == Fault.Kind.WIPE) {
       cluster.wipeNode(nodeId);

@@ -90,10 +90,10 @@ public final class FaultSchedule {
       throws IOException, InterruptedException {
     timeline.sleepUntil(fault.startSeconds());
     switch (fault) {
-      case Fault.OfNode node -> getInjector().runNodeFault(node);
+      case Fault.OfNode node -> getInjector().runNodeFault(node, random);
       case Fault.Sequence sequence -> {
         for (Fault.OfNode step : sequence.steps()) {
-          getInjector().runNodeFault(step);
+          getInjector().runNodeFault(step, random);
           Timeline.sleepSeconds(sequence.gapSeconds());
         }
       }

@@ -23,6 +23,10 @@ public sealed interface Fault {
     RESTART,
     /** Delays the node's flushes and file reads. */
     SLOW_DISK,
+    /** Leaves the node about half of one core. */
+    STARVE,
+    /** A {@link #PAUSE} of 50 to 200 ms in every second. */
+    REPEATED_PAUSE,
     ROLLING_RESTART,
     SEQUENCE,
     LINK,

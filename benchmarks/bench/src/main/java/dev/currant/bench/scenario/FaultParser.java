@@ -31,7 +31,8 @@ final class FaultParser {
     double defaultDuration =
         switch (kind) {
           case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, SEQUENCE, RESHARD -> 0;
-          case PAUSE, SLOW_DISK, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
+          case PAUSE, SLOW_DISK, STARVE, REPEATED_PAUSE, LINK, CUT, RANDOM, DECLARED ->
+              base.durationSeconds() - start;
         };
     double duration =
         kind == Fault.Kind.SEQUENCE || kind == Fault.Kind.RESHARD
@@ -39,7 +40,7 @@ final class FaultParser {
             : fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
     Fault fault =
         switch (kind) {
-          case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK ->
+          case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK, STARVE, REPEATED_PAUSE ->
               parseNodeFault(
                   fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
           case ROLLING_RESTART ->

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -70,6 +71,11 @@ public final class ScenarioParser {
             root.getOptionalConstant("stock_routing", StockRouting.SHARD),
             parseLimits(
                 overrides.applyOverrides(Overrides.Section.LIMITS, root.getMapping("limits"))));
+    if (base.stockRouting() == StockRouting.READ_REPLICA
+        && IntStream.range(0, cluster.listRegions().size())
+            .anyMatch(regionIndex -> base.countReadReplicas(regionIndex) == 0)) {
+      throw root.createError("stock_routing", "is read_replica, which needs one in every region");
+    }
     TrafficParser trafficParser =
         new TrafficParser(
             base,

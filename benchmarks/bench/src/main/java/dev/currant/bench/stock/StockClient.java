@@ -50,7 +50,7 @@ public final class StockClient implements AutoCloseable {
   private final int[] nodeIndexBySlot;
   private final List<NodeConnections> nodes = new ArrayList<>();
 
-  /** Connects to the voters of {@code region}. */
+  /** Connects to one node of each shard in {@code region}. */
   public StockClient(
       Topology topology,
       String region,
@@ -62,10 +62,11 @@ public final class StockClient implements AutoCloseable {
         routing == StockRouting.FORWARD ? new int[Slots.SLOT_COUNT] : topology.buildSlotTable();
     connector = new StockConnector(credentials);
     try {
-      topology.nodes().stream()
-          .filter(node -> node.region().equals(region))
-          .sorted(Comparator.comparingInt(Topology.Node::shard))
-          .forEachOrdered(node -> nodes.add(connectNode(node.getAddress(region), mode)));
+      (routing == StockRouting.READ_REPLICA ? topology.listReadReplicas() : topology.nodes())
+          .stream()
+              .filter(node -> node.region().equals(region) && node.copyIndex() <= 1)
+              .sorted(Comparator.comparingInt(Topology.Node::shard))
+              .forEachOrdered(node -> nodes.add(connectNode(node.getAddress(region), mode)));
     } catch (RuntimeException exception) {
       connector.close();
       throw exception;
