@@ -24,8 +24,9 @@
  *       get {@code BUSY} after a quarter of their deadline. After a second of such refusals, new
  *       calls get {@code BUSY} at once while the wait exceeds a sixteenth of theirs. Writes: The
  *       same.
- *   <li>The node answers probes, but a read takes longer than the nearest other replica's round
- *       trip plus 10 ms: Hedged if the budget allows. Writes: Wait.
+ *   <li>The node answers probes, but a read takes longer than 8 ms, plus a round trip for a quorum
+ *       read or a scan: Hedged if the budget allows. If hedges keep winning, all reads move.
+ *       Writes: Move with them.
  * </ul>
  *
  * <ul>

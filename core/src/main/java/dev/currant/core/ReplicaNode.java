@@ -87,7 +87,7 @@ public final class ReplicaNode implements Replica {
     parts.gate.publishSnapshot(nowNanos);
     stepListener.run();
     parts.pauseRecovery.recordPoll(nowNanos);
-    isolated = parts.peers.isIsolated(nowNanos);
+    isolated = parts.peers.isIsolated(nowNanos) || parts.writes.health.hasStalledStreams();
     long nextReadNanos = parts.reads.pollReads(nowNanos);
     stepListener.run();
     parts.replicator.lossAgreement.pollAgreement(nowNanos);
@@ -217,6 +217,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public boolean isResuming() {
     return parts.pauseRecovery.isResuming();
+  }
+
+  @Override
+  public boolean hasSlowWrites() {
+    return parts.writes.health.isSlow() || parts.writes.health.hasStalledStreams();
   }
 
   @Override

@@ -87,6 +87,35 @@ class AvailabilityTest {
         .containsExactly(false, false, true);
   }
 
+  @Test
+  void onlyTheVoterWithASlowDiskReportsSlowWritesUntilItRecovers() {
+    MemoryShard shard = startShard();
+    shard.hosts.getFirst().diskStalled = true;
+    submitWrite(shard.hosts.getLast(), 1);
+    shard.runSteps(200);
+    assertThat(shard.hosts)
+        .map(host -> host.replica.hasSlowWrites())
+        .containsExactly(true, false, false);
+
+    shard.hosts.getFirst().diskStalled = false;
+    shard.runSteps(2_100);
+    assertThat(shard.hosts).noneMatch(host -> host.replica.hasSlowWrites());
+  }
+
+  @Test
+  void voterWhoseLargePacketsAreDroppedIsIsolated() {
+    MemoryShard shard = startShard();
+    shard.packetFilter = packet -> packet.length > 800 ? new byte[0] : packet;
+    shard.hosts.getFirst().startWrite(new byte[] {1}, new byte[900], _ -> {});
+    shard.runSteps(800);
+    assertThat(shard.hosts)
+        .map(host -> host.replica.isIsolated())
+        .containsExactly(true, false, false);
+
+    shard.packetFilter = packet -> packet;
+    shard.runUntil(() -> !shard.hosts.getFirst().replica.isIsolated());
+  }
+
   private static MemoryShard startShard() {
     MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
     shard.runUntilServing();

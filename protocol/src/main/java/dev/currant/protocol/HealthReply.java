@@ -1,5 +1,6 @@
 package dev.currant.protocol;
 
+import dev.currant.protocol.routing.FailureDetector.NodeState;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -11,12 +12,11 @@ import java.util.regex.Pattern;
  * @param moving whether the shard has a slot move; reported only with {@code topologyVersion}
  */
 public record HealthReply(
-    boolean degraded, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
+    NodeState state, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
   /** The tag of the unrequested reply that gives a later version to a client that sent its own. */
   public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
 
   private static final String MOVING_SUFFIX = " MOVING";
-  private static final String DEGRADED = "DEGRADED";
   private static final Pattern OPTIONAL_FIELD = Pattern.compile(" [^ =]+=[^ ]*");
 
   /**
@@ -29,17 +29,26 @@ public record HealthReply(
     String knownText = OPTIONAL_FIELD.matcher(text).replaceAll("");
     String[] words = knownText.split(" ", -1);
     return new HealthReply(
-        text.startsWith(DEGRADED),
+        parseState(words[0]),
         parseWord(words, 1),
         parseWord(words, 2),
         knownText.endsWith(MOVING_SUFFIX));
   }
 
   public String formatText() {
-    return (degraded ? DEGRADED : "READY")
+    return state.name()
         + formatWord(shardClock)
         + formatWord(topologyVersion)
         + (moving ? MOVING_SUFFIX : "");
+  }
+
+  /** A later release may add a state, in which the node serves too. */
+  private static NodeState parseState(String word) {
+    return switch (word) {
+      case "DEGRADED" -> NodeState.DEGRADED;
+      case "SLOW_WRITES" -> NodeState.SLOW_WRITES;
+      default -> NodeState.READY;
+    };
   }
 
   private static OptionalLong parseWord(String[] words, int index) {

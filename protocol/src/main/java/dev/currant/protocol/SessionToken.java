@@ -43,6 +43,14 @@ public final class SessionToken {
     return copy;
   }
 
+  /** Returns a copy in which no clock exceeds {@code maxClock}. */
+  public SessionToken copyTokenUpTo(long maxClock) {
+    SessionToken copy = copyToken();
+    Arrays.setAll(copy.regionClocks, index -> Math.min(regionClocks[index], maxClock));
+    copy.highestRemoteClock = Math.min(highestRemoteClock, maxClock);
+    return copy;
+  }
+
   /**
    * Merges a token in text form into this one.
    *

@@ -101,7 +101,16 @@ public interface Replica {
    */
   boolean isResuming();
 
-  /** Returns whether fewer than N-W voting peers were heard recently. Thread-safe. */
+  /**
+   * Returns whether a peer would coordinate writes better, because of this voter's slow disk or
+   * stalled outgoing streams. Thread-safe.
+   */
+  boolean hasSlowWrites();
+
+  /**
+   * Returns whether fewer than N-W voting peers were heard recently, or the streams to those that
+   * were heard are stalled. Thread-safe.
+   */
   boolean isIsolated();
 
   /** Returns whether a slow flush is in progress or has just ended. Thread-safe. */

@@ -14,6 +14,8 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Versions;
+import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,13 @@ final class DueTimes {
 
   private static final long MAX_PERIOD_NANOS = 20 * Times.MILLISECOND;
 
+  /** A voter whose watermark is this late has paused, rather than lost a packet. */
+  private static final long MIN_PAUSE_NANOS = 15 * Times.MILLISECOND;
+
+  /** It may well pause again, and reads would then wait for the vote that a due time expects. */
+  private static final long PAUSE_MEMORY_NANOS = 2 * Times.SECOND;
+
+  private final long[] lastPauseNanosByVoter;
   private final LocalReplica local;
   private final PeerSet peers;
   private final DueClock clock;
@@ -36,6 +45,8 @@ final class DueTimes {
   DueTimes(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
+    this.lastPauseNanosByVoter = new long[local.config.replicaCount()];
+    Arrays.fill(lastPauseNanosByVoter, DISTANT_PAST);
     this.clock = local.recentVersions.clock;
   }
 
@@ -137,7 +148,11 @@ final class DueTimes {
     }
     boolean isDegraded = payload instanceof EntryBatch;
     for (Peer peer : peers) {
-      isDegraded |= peer.getBaseSafeUntilNanos(nowNanos) < nowNanos;
+      long safeUntilNanos = peer.getBaseSafeUntilNanos(nowNanos);
+      if (hasReaders && safeUntilNanos < nowNanos - MIN_PAUSE_NANOS) {
+        lastPauseNanosByVoter[peer.index] = nowNanos;
+      }
+      isDegraded |= safeUntilNanos < nowNanos || hasPausedRecently(peer, nowNanos);
     }
     long marginNanos =
         local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
@@ -158,15 +173,27 @@ final class DueTimes {
   /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
   private long predictLeadNanos(long marginNanos, long nowNanos) {
     long leadNanos =
-        -peers.getRankedValue(
-            peer ->
-                peer.isSuspectedVoter(nowNanos)
-                    ? -DISTANT_FUTURE
-                    : -peer.getRoundTripNanos() / 2 - peer.getPromisedHoldNanos(),
-            local.config.getWriteQuorumPeerCount());
+        findQuorumLeadNanos(
+            peer -> peer.isSuspectedVoter(nowNanos) || hasPausedRecently(peer, nowNanos));
+    if (leadNanos == DISTANT_FUTURE) {
+      leadNanos = findQuorumLeadNanos(peer -> peer.isSuspectedVoter(nowNanos));
+    }
     return leadNanos == DISTANT_FUTURE
         ? 0
         : Math.min(leadNanos + marginNanos, local.config.maxHoldNanos());
+  }
+
+  private long findQuorumLeadNanos(Predicate<Peer> isExcluded) {
+    return -peers.getRankedValue(
+        peer ->
+            isExcluded.test(peer)
+                ? -DISTANT_FUTURE
+                : -peer.getRoundTripNanos() / 2 - peer.getPromisedHoldNanos(),
+        local.config.getWriteQuorumPeerCount());
+  }
+
+  private boolean hasPausedRecently(Peer peer, long nowNanos) {
+    return lastPauseNanosByVoter[peer.index] > nowNanos - PAUSE_MEMORY_NANOS;
   }
 
   /** A record's times convert only as long as the watermark before it does. */

@@ -8,14 +8,11 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestInbox;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
-import dev.currant.core.wire.PeerStatus;
-import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
@@ -36,12 +33,6 @@ public final class WriteCoordinator {
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
   public static final String STALLED_DISK_MESSAGE = ErrorDetails.SLOW_DISK_PREFIX + "stalled";
 
-  /** A second flush of this length and a round trip just fit into the default deadline. */
-  private static final long FAILOVER_FLUSH_AGE_NANOS = 400 * MILLISECOND;
-
-  /** A peer's watermark clock stands still during a flush. A longer lag shows a slow disk. */
-  private static final long MAX_HEALTHY_FLUSH_NANOS = 100 * MILLISECOND;
-
   /** A shorter predicted wait for the disk refuses no write, whatever the write's deadline. */
   private static final long MIN_REFUSED_FLUSH_WAIT_NANOS = 100 * MILLISECOND;
 
@@ -53,6 +44,8 @@ public final class WriteCoordinator {
    * for 125,000. The floor of a write that has waited is older, and a purge may have passed it.
    */
   private static final long STAMP_RANGE_NANOS = MILLISECOND;
+
+  public final WriteHealth health;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -81,6 +74,7 @@ public final class WriteCoordinator {
     this.local = local;
     this.peers = peers;
     this.commit = commit;
+    this.health = new WriteHealth(local, peers, commit);
     this.inbox = new RequestInbox<>(local, this::receiveWrite, () -> local.batchIntervalNanos);
     this.admission =
         new WriteAdmission(
@@ -136,6 +130,7 @@ public final class WriteCoordinator {
 
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
+    health.updateHealth(nowNanos);
     // All of them, since a sender cannot repeat a write once a later one of its key is accepted.
     if (requiresDiskFailover(nowNanos)) {
       refuseQueuedWrites(STALLED_DISK_MESSAGE);
@@ -162,18 +157,7 @@ public final class WriteCoordinator {
 
   /** Returns whether the local disk is stalled while W peers have healthy ones. */
   public boolean requiresDiskFailover(long nowNanos) {
-    return commit.getFlushAgeNanos(nowNanos) > FAILOVER_FLUSH_AGE_NANOS
-        && peers.countPeers(peer -> hasHealthyDisk(peer, nowNanos)) >= local.config.writeQuorum();
-  }
-
-  private static boolean hasHealthyDisk(Peer peer, long nowNanos) {
-    Watermark watermark = peer.getTrustedWatermark();
-    PeerStatus status = peer.getStatus();
-    return watermark != null
-        && status != null
-        && !peer.isSuspectedVoter(nowNanos)
-        && watermark.sendNanos() + status.shardOffsetNanos() - watermark.clock()
-            < MAX_HEALTHY_FLUSH_NANOS;
+    return health.requiresDiskFailover(nowNanos);
   }
 
   /** Notes that the replica thread is running, in order to detect pauses. */

@@ -37,6 +37,8 @@ public final class StreamSender {
     /** The time of the first transmission or the last retransmission; repeats do not count. */
     long lastSentNanos;
 
+    long firstSentNanos;
+
     Segment(long number, byte[] data) {
       this.number = number;
       this.data = data;
@@ -82,6 +84,18 @@ public final class StreamSender {
   /** Returns when the stream last sent a new segment, or had none to send. */
   public long getProgressNanos() {
     return progressNanos;
+  }
+
+  /**
+   * Returns when the peer's next segment was first sent if the peer reports it missing, or else the
+   * distant future.
+   */
+  public long getBlockedSinceNanos() {
+    return appliedCount < sentCount
+            && !missingRanges.isEmpty()
+            && missingRanges.getFirst().start() == appliedCount
+        ? getSegment(appliedCount).firstSentNanos
+        : Times.DISTANT_FUTURE;
   }
 
   /** Returns whether the peer has applied every appended record. */
@@ -152,6 +166,7 @@ public final class StreamSender {
     long sendLimit = Math.min(getSegmentCount(), appliedCount + WINDOW_SEGMENTS);
     while (sentCount < sendLimit && trySend(getSegment(sentCount), writer, nowNanos)) {
       Segment segment = getSegment(sentCount++);
+      segment.firstSentNanos = nowNanos;
       pacer.countNewSegment(SEGMENT_HEADER_BYTES + segment.data.length);
       unsentBytes -= segment.data.length;
       progressNanos = nowNanos;

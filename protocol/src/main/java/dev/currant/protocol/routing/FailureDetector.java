@@ -19,6 +19,8 @@ public final class FailureDetector {
   /** What the node said of itself in its last probe reply. */
   public enum NodeState {
     READY,
+    /** It is ready for reads, but a peer would coordinate writes better. */
+    SLOW_WRITES,
     /** It answers from its own copy, but a ready replica would do better. */
     DEGRADED,
     LOADING
@@ -99,6 +101,10 @@ public final class FailureDetector {
 
   public boolean isDegraded() {
     return state == NodeState.DEGRADED;
+  }
+
+  public boolean hasSlowWrites() {
+    return state == NodeState.SLOW_WRITES;
   }
 
   public boolean hasProbeReply() {

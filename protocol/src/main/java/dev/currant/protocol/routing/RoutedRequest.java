@@ -37,9 +37,30 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
 
   public boolean finished;
 
+  /** When the read may be hedged to another region. */
+  long hedgeNanos = Times.NEVER;
+
+  /** Whether the budget has granted or denied this read such a hedge. */
+  protected boolean hedgeDecided;
+
+  /** When the read may go to a second copy in the sender's region. */
+  long localHedgeNanos = Times.NEVER;
+
+  /** The local copies whose attempts began at {@link #timingStartNanos} and are still timed. */
+  int timedMask;
+
+  long timingStartNanos;
+
+  /** Whether a local copy left the read unanswered until its {@link #hedgeNanos}. */
+  boolean overdue;
+
+  /** See {@link RegionFailover}. */
+  boolean trial;
+
   /** Null unless this write is ordered among others of its key. */
   WriteOrder.@Nullable Lane<R> lane;
 
+  /** Numbers the router's ordered writes, and apart from them its reads. */
   long sequence;
 
   /** Returns whether the request may run at several copies. A write must never run twice. */
@@ -52,9 +73,15 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
     return false;
   }
 
-  /** Returns when the owner considers a further attempt of this read, or {@link Times#NEVER}. */
-  public long getNextHedgeNanos() {
-    return Times.NEVER;
+  /** Returns whether this is a read of keys that a healthy copy answers without a round trip. */
+  public abstract boolean expectsImmediateReply();
+
+  /** Returns whether this read's token is so old that no healthy copy must wait for it. */
+  public abstract boolean checksVersions();
+
+  /** Returns whether the router needs a further reply, even after the request has finished. */
+  public final boolean hasTimedAttempt() {
+    return timedMask != 0;
   }
 
   /** Ends the attempt at {@code target}, and returns whether its outcome still matters. */

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   /** What differs between the Java client and a forwarding node. */
   public interface Sender<R, T> {
-    /** Precedes each choice of a target. Returns the mask of the copies that must not be chosen. */
-    int prepareRequest(R request, long nowNanos);
+    /** Returns the mask of the copies that must not be chosen now. */
+    default int findExcludedMask(R request) {
+      return 0;
+    }
 
     /**
      * Returns {@code nowNanos} unless the request must not go to {@code target} yet, and otherwise
@@ -32,6 +34,9 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
 
     /** Starts an attempt at {@code target} unless it has one, or finishes the request. */
     void ensureAttempt(R request, T target, long nowNanos);
+
+    /** Starts a further attempt of {@code read} if it can. It never finishes the read. */
+    void sendDuplicate(R read, T target, long nowNanos);
 
     /** Finishes a request that no copy can take now, or returns when to route it again. */
     long handleMissingTarget(R request, long nowNanos);
@@ -48,9 +53,17 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   private final RequestList<R> activeRequests = new RequestList<>();
   private final WriteOrder<R> writeOrder = new WriteOrder<>();
   private final ObjLongConsumer<R> resumer = this::routeRequest;
+  private final LocalCopies<R, T> localCopies;
+  private final RemoteHedges<R, T> remoteHedges;
+  private final RegionFailover failover = new RegionFailover();
   private boolean awaitingShardClock;
+  private long readCount;
+  private int overdueReadCount;
 
-  public ShardRouter(Sender<R, T> sender, TimerWheel timers, WriteFence writeFence) {
+  public ShardRouter(
+      Sender<R, T> sender, TimerWheel timers, WriteFence writeFence, ReadPolicy policy) {
+    this.localCopies = new LocalCopies<>(sender, selector, policy);
+    this.remoteHedges = new RemoteHedges<>(sender, selector, policy);
     this.sender = sender;
     this.timers = timers;
     this.writeFence = writeFence;
@@ -62,6 +75,10 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
    */
   public void addRequest(R request, @Nullable Object laneKey) {
     activeRequests.addRequest(request);
+    if (request.isRead()) {
+      request.sequence = ++readCount;
+      remoteHedges.countRead();
+    }
     if (laneKey != null) {
       writeOrder.addWrite(request, laneKey);
     }
@@ -81,18 +98,85 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
     if (isSuperseded(request)) {
       retryNanos = nowNanos;
     } else if (request.isRead() || request.attemptMask == 0) {
-      int excludedMask = sender.prepareRequest(request, nowNanos) | request.refusedMask;
-      T target = selector.selectTarget(request.allowsReadReplica(), excludedMask);
+      boolean avoidsRegion = failover.isActive(nowNanos);
+      if (request.isRead()) {
+        startDuplicates(request, avoidsRegion, nowNanos);
+      }
+      T target =
+          selector.selectTarget(
+              request.allowsReadReplica(),
+              findExcludedMask(request),
+              findAvoidedMask(request, avoidsRegion));
       retryNanos =
           target == null
               ? sender.handleMissingTarget(request, nowNanos)
               : tryTarget(request, target, nowNanos);
     }
     if (!request.finished) {
+      long hedgeNanos = Math.min(request.hedgeNanos, request.localHedgeNanos);
       timers.advanceTimer(
-          request,
-          Math.min(request.deadlineNanos, Math.min(retryNanos, request.getNextHedgeNanos())));
+          request, Math.min(request.deadlineNanos, Math.min(retryNanos, hedgeNanos)));
     }
+  }
+
+  /** Starts the hedges of {@code request} that are due. {@link #routeRequest} must follow. */
+  public void startDueHedges(R request, long nowNanos) {
+    if (nowNanos >= request.localHedgeNanos) {
+      localCopies.hedgeRead(request, nowNanos);
+    }
+    if (nowNanos < request.hedgeNanos) {
+      return;
+    }
+    request.hedgeNanos = NEVER;
+    if (!request.overdue && request.expectsImmediateReply() && hasReadyLocalAttempt(request)) {
+      request.overdue = true;
+      overdueReadCount++;
+    }
+    if (hasHealthyAttempt(request)) {
+      tryHedge(request, nowNanos);
+    }
+  }
+
+  /** Starts an attempt at another copy if the budget allows, and returns whether it did. */
+  public boolean tryHedge(R read, long nowNanos) {
+    return remoteHedges.tryHedge(read, findExcludedMask(read), nowNanos);
+  }
+
+  public boolean hasHealthyAttempt(R request) {
+    return selector.selectTarget(request.allowsReadReplica(), ~request.attemptMask) != null;
+  }
+
+  /** Returns the copy that a new read would go to, or null. */
+  public @Nullable T selectReadTarget(long nowNanos) {
+    int avoidedMask = failover.isActive(nowNanos) ? selector.getLocalMask() : 0;
+    return selector.selectTarget(/* allowsReadReplica= */ true, 0, avoidedMask);
+  }
+
+  /**
+   * Records a reply before it ends its attempt. Returns true if the caller must {@linkplain
+   * #rerouteRequests reroute} afterwards.
+   */
+  public boolean recordReply(R request, T target, boolean succeeded, long nowNanos) {
+    localCopies.recordReply(request, target, succeeded, nowNanos);
+    if (request.finished || !succeeded) {
+      return false;
+    }
+    if (request.trial) {
+      request.trial = false;
+      failover.recordTrialResult(target.isLocal(), nowNanos);
+      return false;
+    }
+    if (!request.expectsImmediateReply() || target.isLocal() || failover.isActive(nowNanos)) {
+      return false;
+    }
+    T voter = selector.getLocalVoter();
+    if (request.overdue && hasReadyLocalAttempt(request)) {
+      failover.recordOvertakenRead(
+          request.timingStartNanos, readCount - request.sequence, overdueReadCount, nowNanos);
+    } else if (voter != null && voter.getSuspectedNanos() != NEVER) {
+      failover.recordSuspicion(voter.getSuspectedNanos(), nowNanos);
+    }
+    return failover.isActive(nowNanos);
   }
 
   /** Applies a change of a copy's health to the active requests. */
@@ -111,7 +195,10 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       return;
     }
     writeFence.recordHealthReply(
-        sentNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
+        sentNanos,
+        nowNanos,
+        reply.shardClock().getAsLong(),
+        reply.state() == FailureDetector.NodeState.DEGRADED);
     if (awaitingShardClock) {
       awaitingShardClock = false;
       rerouteRequests(nowNanos);
@@ -169,6 +256,8 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
    */
   public void removeRequest(R request, @Nullable ErrorCode errorCode) {
     request.finished = true;
+    overdueReadCount -= request.overdue ? 1 : 0;
+    request.overdue = false;
     activeRequests.removeRequest(request);
     timers.cancelTimer(request);
     if (request.lane != null) {
@@ -183,6 +272,47 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   public void resumeWrites(R request, long nowNanos) {
     if (request.lane != null) {
       request.lane.resumeWrites(resumer, nowNanos);
+    }
+  }
+
+  private int findExcludedMask(R request) {
+    return sender.findExcludedMask(request) | request.refusedMask;
+  }
+
+  /** Bulk writes stay, since they slow down whichever voter takes them. */
+  private int findAvoidedMask(R request, boolean avoidsRegion) {
+    int regionMask = avoidsRegion ? selector.getLocalMask() : 0;
+    if (request.isRead()) {
+      return regionMask;
+    }
+    return request.isBulk() ? 0 : regionMask | selector.findSlowWriterMask();
+  }
+
+  private boolean hasReadyLocalAttempt(R read) {
+    return selector.selectLocalCopy(~read.attemptMask) != null;
+  }
+
+  /** Starts the attempts by which a new read measures the copies that are not in use. */
+  private void startDuplicates(R read, boolean avoidsRegion, long nowNanos) {
+    if (read.timingStartNanos != 0) {
+      return;
+    }
+    read.timingStartNanos = nowNanos;
+    if (!avoidsRegion) {
+      if (read.checksVersions()) {
+        localCopies.startRead(read, nowNanos);
+      }
+      if (read.expectsImmediateReply()) {
+        remoteHedges.maybeWarmStandby(read, findExcludedMask(read), nowNanos);
+      }
+    } else if (read.expectsImmediateReply() && failover.selectTrial(nowNanos)) {
+      T copy =
+          selector.selectTarget(
+              read.allowsReadReplica(), ~selector.getLocalMask() | findExcludedMask(read));
+      if (copy != null && copy.isReady()) {
+        read.trial = true;
+        sender.sendDuplicate(read, copy, nowNanos);
+      }
     }
   }
 
@@ -201,7 +331,13 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
     if (request.lane != null) {
       request.lane.recordAttempt(request);
     }
+    if ((request.attemptMask & target.getAttemptBit()) == 0) {
+      request.hedgeNanos = NEVER;
+    }
     sender.ensureAttempt(request, target, nowNanos);
+    if (request.isRead()) {
+      remoteHedges.scheduleHedge(request, target, nowNanos);
+    }
     resumeWrites(request, nowNanos);
     return NEVER;
   }

@@ -16,6 +16,9 @@ public interface Target {
   /** Returns whether the copy is healthy and not degraded. */
   boolean isReady();
 
+  /** Returns whether the copy has reported that a peer would coordinate writes better. */
+  boolean hasSlowWrites();
+
   long getRoundTripNanos();
 
   /** Returns when the current suspicion began, or {@link Times#NEVER}. */

@@ -16,6 +16,7 @@ public final class TargetSelector<T extends Target> {
   private List<T> targets = List.of();
 
   private @Nullable T localVoter;
+  private int localMask;
 
   /** The index in {@link #getLocalCopies} of the copy that gets the reads while it is ready. */
   public int preferredIndex;
@@ -30,7 +31,23 @@ public final class TargetSelector<T extends Target> {
             .toList();
     localCopies = targets.stream().filter(Target::isLocal).toList();
     localVoter = localCopies.stream().filter(Target::isVoter).findFirst().orElse(null);
+    localMask =
+        localCopies.stream()
+            .mapToInt(Target::getAttemptBit)
+            .reduce(0, (left, right) -> left | right);
     preferredIndex = 0;
+  }
+
+  int getLocalMask() {
+    return localMask;
+  }
+
+  int findSlowWriterMask() {
+    int mask = 0;
+    for (int index = 0; index < targets.size(); index++) {
+      mask |= targets.get(index).hasSlowWrites() ? targets.get(index).getAttemptBit() : 0;
+    }
+    return mask;
   }
 
   public List<T> getTargets() {
@@ -71,6 +88,12 @@ public final class TargetSelector<T extends Target> {
       }
     }
     return best;
+  }
+
+  /** As the other overload, but any other ready copy ranks above those in {@code avoidedMask}. */
+  @Nullable T selectTarget(boolean allowsReadReplica, int excludedMask, int avoidedMask) {
+    T best = avoidedMask == 0 ? null : selectTarget(allowsReadReplica, excludedMask | avoidedMask);
+    return best != null && best.isReady() ? best : selectTarget(allowsReadReplica, excludedMask);
   }
 
   /** {@code earlier} precedes {@code target} in {@link #targets}. */

@@ -19,7 +19,7 @@ final class ShardRouterTest {
   private final TimerWheel timers = new TimerWheel(nowNanos);
   private final WriteFence fence = new WriteFence();
   private final ShardRouter<TestRequest, TestTarget> router =
-      new ShardRouter<>(new TestSender(), timers, fence);
+      new ShardRouter<>(new TestSender(), timers, fence, ReadPolicy.DEFAULT);
   private final TestTarget far = new TestTarget("far", 1, 70);
   private final TestTarget near = new TestTarget("near", 2, 12);
   private final TestTarget voter = new TestTarget("voter", 4, 0);
@@ -152,8 +152,8 @@ final class ShardRouterTest {
 
   private final class TestSender implements ShardRouter.Sender<TestRequest, TestTarget> {
     @Override
-    public int prepareRequest(TestRequest request, long timeNanos) {
-      return 0;
+    public void sendDuplicate(TestRequest read, TestTarget target, long timeNanos) {
+      ensureAttempt(read, target, timeNanos);
     }
 
     @Override
@@ -195,8 +195,19 @@ final class ShardRouterTest {
     }
 
     @Override
+    public boolean expectsImmediateReply() {
+      return isRead();
+    }
+
+    @Override
+    public boolean checksVersions() {
+      return false;
+    }
+
+    @Override
     public void handleTimer(long timeNanos) {
       if (!abandoned) {
+        router.startDueHedges(this, timeNanos);
         router.routeRequest(this, timeNanos);
       } else if (router.abandonWrite(this, timeNanos)) {
         finishRequest(this, ErrorCode.UNKNOWN);
@@ -210,6 +221,7 @@ final class ShardRouterTest {
     final int bit;
     final long roundTripMillis;
     boolean degraded;
+    boolean slowWrites;
     long suspectedNanos = NEVER;
 
     TestTarget(String name, int bit, long roundTripMillis) {
@@ -241,6 +253,11 @@ final class ShardRouterTest {
     @Override
     public boolean isReady() {
       return isHealthy() && !degraded;
+    }
+
+    @Override
+    public boolean hasSlowWrites() {
+      return slowWrites;
     }
 
     @Override

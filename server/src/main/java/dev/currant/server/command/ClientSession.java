@@ -18,6 +18,7 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final SeenClock seenClock;
+  final AgedClock agedClock;
   final KeyOrder keyOrder;
   final ClientActivity activity;
   final LeaseCursor leaseCursor = new LeaseCursor();
@@ -50,6 +51,7 @@ final class ClientSession implements CommandHandler {
     this.connection = connection;
     this.token = token;
     this.seenClock = new SeenClock(token, connection.getReplies());
+    this.agedClock = new AgedClock(token, connection.getReplies(), activity.openedNanos);
     this.keyOrder = keyOrder;
     this.activity = activity;
     this.clientClock = clientClock;
@@ -64,6 +66,7 @@ final class ClientSession implements CommandHandler {
   @Override
   public void observeReply(PendingReply reply, int replyBytes) {
     seenClock.observeReply(reply);
+    agedClock.observeReply(reply);
     activity.observeReply(
         this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes, reply);
   }

@@ -171,6 +171,9 @@ public final class CommandExecutor {
       writer.writeError(errorCode, exception.getDetail());
       connectionCommands.observeRefusal(session, types[commandIndex]);
     }
+    if (!tagged) {
+      session.agedClock.recordCommand(settings, pendingReply);
+    }
     recorder.recordCommand(
         session, types[commandIndex], pendingReply, errorCode, writer.getSize() - start);
     if (pendingReply == null) {

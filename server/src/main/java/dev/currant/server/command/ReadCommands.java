@@ -65,7 +65,10 @@ final class ReadCommands {
 
   private @Nullable ReadRequest encodeItems(
       ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
-    dispatcher.reads.prepareRead(settings, session.readOnly);
+    dispatcher.reads.prepareKeyRead(settings, format, session.readOnly);
+    if (settings.recordsForwardedVersions()) {
+      session.agedClock.prepareRead(settings);
+    }
     if (settings.options.tokenless && !format.hasMetadata()) {
       // An estimate can go backwards, and this command has neither a token nor a CONFIDENCE.
       settings.refuseEstimates();

@@ -34,6 +34,12 @@ public final class ForwardedRequest extends RoutedRequest<ForwardedRequest> {
   /** Whether a read goes to the region's voter, or else to any node by quorum. */
   public boolean monotonic;
 
+  /** Whether this is a read of keys without {@code QUORUM}. */
+  public boolean expectsImmediateReply;
+
+  /** Whether the read carries only the aged part of its connection's token. */
+  public boolean checksVersions;
+
   /** For an ordered write: the hash of its key. */
   public long keyHash;
 
@@ -88,6 +94,16 @@ public final class ForwardedRequest extends RoutedRequest<ForwardedRequest> {
   @Override
   public boolean allowsReadReplica() {
     return !write;
+  }
+
+  @Override
+  public boolean expectsImmediateReply() {
+    return expectsImmediateReply && !monotonic;
+  }
+
+  @Override
+  public boolean checksVersions() {
+    return checksVersions && !monotonic;
   }
 
   @Override

@@ -163,6 +163,11 @@ final class Link implements Target {
   }
 
   @Override
+  public boolean hasSlowWrites() {
+    return detector.hasSlowWrites();
+  }
+
+  @Override
   public long getRoundTripNanos() {
     return detector.hasProbeReply() ? detector.getShortestRoundTripNanos() : 0;
   }
@@ -411,11 +416,8 @@ final class Link implements Target {
     private void readProbeReply(Reply reply, long nowNanos) {
       HealthReply report =
           reply.getErrorCode() == null ? HealthReply.parseText(reply.getText()) : null;
-      NodeState state = NodeState.LOADING;
-      if (report != null) {
-        state = report.degraded() ? NodeState.DEGRADED : NodeState.READY;
-      }
       established = true;
+      NodeState state = report == null ? NodeState.LOADING : report.state();
       reportNanos = nowNanos;
       detector.recordProbeReply(nowNanos, state);
       listener.observeProbeReply(Link.this, report, probeSentNanos, nowNanos);

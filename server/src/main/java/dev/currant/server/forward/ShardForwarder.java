@@ -7,6 +7,7 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.routing.ReadPolicy;
 import dev.currant.protocol.routing.ShardRouter;
 import dev.currant.protocol.routing.TimerWheel;
 import dev.currant.server.config.Topology;
@@ -55,6 +56,10 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
 
   private boolean hasReadReplicas;
   private long lastRequestId;
+
+  /** The last finished read whose duplicate measures an unused copy. */
+  private @Nullable ForwardedRequest sampledRead;
+
   private boolean tickScheduled;
   private long lastSearchNanos;
 
@@ -63,7 +68,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     this.context = context;
     this.shardIndex = shardIndex;
     this.timers = new TimerWheel(context.getNanos());
-    this.router = new ShardRouter<>(this, timers, writeFence);
+    this.router = new ShardRouter<>(this, timers, writeFence, ReadPolicy.DEFAULT);
     replaceLinks(targetsByMemberId);
   }
 
@@ -108,15 +113,32 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   @Override
   public void receiveReply(Link link, long requestId, Reply reply) {
     ForwardedRequest request = requestsById.get(requestId);
-    if (request == null || !endAttempt(request, link)) {
+    if (request == null && sampledRead != null && sampledRead.id == requestId) {
+      request = sampledRead;
+    }
+    if (request == null) {
+      return;
+    }
+    Reply refusal = request.findRefusal(reply);
+    long nowNanos = context.getNanos();
+    boolean leavesRegion =
+        router.recordReply(
+            request, link, refusal == null && reply.getErrorCode() == null, nowNanos);
+    if (!endAttempt(request, link)) {
       return;
     }
     if (reply.getErrorCode() != null && tryRepeatAfterProbe(request, link, reply)) {
       return;
     }
-    Reply refusal = request.findRefusal(reply);
-    if (refusal == null) {
+    if (request.isRead()
+        && reply.getErrorCode() == ErrorCode.BUSY
+        && (router.hasHealthyAttempt(request) || tryHedgeRefusedRead(request, link, nowNanos))) {
+      request.refusedMask |= link.bit;
+    } else if (refusal == null) {
       settleRequest(request, reply);
+      if (leavesRegion) {
+        router.rerouteRequests(nowNanos);
+      }
     } else if (refusal.getReason() == ErrorReason.CURSOR_BEFORE_LOG
         && link.isVoter()
         && ++request.expiredCursorCount == links.stream().filter(Link::isVoter).count()) {
@@ -140,6 +162,11 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     router.routeRequest(request, nowNanos);
     router.resumeWrites(request, nowNanos);
     return true;
+  }
+
+  private boolean tryHedgeRefusedRead(ForwardedRequest read, Link link, long nowNanos) {
+    read.refusedMask |= link.bit;
+    return read.expectsImmediateReply() && router.tryHedge(read, nowNanos);
   }
 
   private void handleRefusal(ForwardedRequest request, Link link, Reply refusal) {
@@ -246,7 +273,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   }
 
   @Override
-  public int prepareRequest(ForwardedRequest request, long nowNanos) {
+  public int findExcludedMask(ForwardedRequest request) {
     Link voter = findRequiredVoter(request);
     // An ordered write expires at its deadline. Instead of waiting that long, a later one fails.
     if (request.ordered && (voter == null || router.hasAbandonedWriteInLane(request))) {
@@ -310,6 +337,17 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
           /* isLastAttempt= */ request.ordered,
           nowNanos);
     }
+    sendAttempt(request, link, nowNanos);
+  }
+
+  @Override
+  public void sendDuplicate(ForwardedRequest read, Link link, long nowNanos) {
+    if (!link.isBacklogged()) {
+      sendAttempt(read, link, nowNanos);
+    }
+  }
+
+  private static void sendAttempt(ForwardedRequest request, Link link, long nowNanos) {
     request.attemptMask |= link.bit;
     request.sentMask |= link.bit;
     link.awaitedReplyCount++;
@@ -358,6 +396,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
           request.write ? writeCode : ErrorCode.DEADLINE,
           "no replica answered before the deadline");
     } else {
+      router.startDueHedges(request, nowNanos);
       router.routeRequest(request, nowNanos);
     }
   }
@@ -381,6 +420,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
       return;
     }
     requestsById.remove(request.id);
+    sampledRead = request.hasTimedAttempt() ? request : sampledRead;
     router.removeRequest(request, reply.getErrorCode());
     request.callback.accept(reply);
     if (request.ordered) {

@@ -25,7 +25,8 @@ public final class Dispatcher implements KeyLane.Runner {
     this.thread = thread;
     this.shard = new LocalShard(config, replicas, thread.getEventLoop(), forwarder, handbackFence);
     this.remoteCalls =
-        new RemoteCalls(getClock(), thread.getEventLoop(), forwarder, shard::getSlotMap);
+        new RemoteCalls(
+            getClock(), thread.getEventLoop(), forwarder, shard::getSlotMap, shard.getIndex());
     this.reads = new ReadRouter(config, thread, shard, remoteCalls, handbackFence);
     this.writes = new WriteRouter(thread, shard, forwarder, remoteCalls);
   }

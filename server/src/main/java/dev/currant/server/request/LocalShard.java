@@ -192,7 +192,7 @@ public final class LocalShard {
     }
     LocalReplicaView replica = getServingView();
     if (isReadReplica && replica != null && replica.slots().canRead(slot)) {
-      return "node %s is a read replica, and answers only tagged or READONLY reads"
+      return "node %s is a read replica, and answers this command only if it is tagged or follows READONLY"
           .formatted(nodeId);
     }
     return serving

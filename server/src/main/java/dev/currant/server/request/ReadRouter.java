@@ -45,10 +45,16 @@ public final class ReadRouter {
     this.holdsTokenlessReads = config.getSettings().getBoolean(Setting.HOLD_TOKENLESS_READS);
   }
 
+  /** As {@link #prepareRead}. Due times make plain commands linearizable over all copies. */
+  public void prepareKeyRead(RequestSettings settings, ReadFormat format, boolean readOnly) {
+    prepareRead(settings, readOnly || (holdsTokenlessReads && !format.hasMetadata()));
+  }
+
   /** Decides whether a read is monotonic, and whether the local copy then needs a quorum for it. */
-  public void prepareRead(RequestSettings settings, boolean readOnly) {
+  public void prepareRead(RequestSettings settings, boolean acceptsAnyCopy) {
     settings.monotonic =
-        (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
+        (settings.monotonic || !(settings.tagged || acceptsAnyCopy))
+            && settings.confidenceBillionths > 0;
     boolean hasNoToken =
         (settings.options.tokenless || !settings.explicitToken)
             && settings.confidenceBillionths > 0;

@@ -48,19 +48,29 @@ final class RemoteCalls {
    */
   private static final int MAX_UNLIMITED_READ_COUNT = 2;
 
-  private record PageItem(Operation operation, Consumer<Outcome> callback) {}
+  /** The operation carries its session's token up to {@code maxTokenClock}. */
+  private record Call(Operation operation, long maxTokenClock, Consumer<Outcome> callback) {}
 
   private final Clock clock;
   private final Executor ioExecutor;
   private final Forwarder forwarder;
   private final Supplier<SlotMap> slotMaps;
+  private final int localShardIndex;
+  private final ForwardedVersions versions;
   private final RespWriter writer = new RespWriter();
-  private final Map<Integer, ArrayDeque<PageItem>> itemsByShard = new HashMap<>();
+  private final Map<Integer, ArrayDeque<Call>> itemsByShard = new HashMap<>();
   private @Nullable KeyRequest pagedRequest;
   private int argumentCount;
   private int unansweredCount;
 
-  RemoteCalls(Clock clock, Executor ioExecutor, Forwarder forwarder, Supplier<SlotMap> slotMaps) {
+  RemoteCalls(
+      Clock clock,
+      Executor ioExecutor,
+      Forwarder forwarder,
+      Supplier<SlotMap> slotMaps,
+      int localShardIndex) {
+    this.localShardIndex = localShardIndex;
+    this.versions = new ForwardedVersions(clock.getMonotonicNanos());
     this.clock = clock;
     this.slotMaps = slotMaps;
     this.ioExecutor = ioExecutor;
@@ -79,7 +89,7 @@ final class RemoteCalls {
   }
 
   /** Without values, no reply limit bounds the disk reads, so the pages go one at a time. */
-  private void sendFirstPages(int shardIndex, ArrayDeque<PageItem> unsentItems) {
+  private void sendFirstPages(int shardIndex, ArrayDeque<Call> unsentItems) {
     Operation first = unsentItems.getFirst().operation;
     do {
       sendPage(shardIndex, unsentItems, first.deadlineNanos);
@@ -88,16 +98,50 @@ final class RemoteCalls {
 
   void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
     operation.forwarded = true;
+    Call call = createCall(shardIndex, operation, callback);
     if (operation.write || !operation.request.equals(pagedRequest)) {
-      sendOperation(shardIndex, operation, callback);
-      return;
+      sendOperation(shardIndex, call);
+    } else {
+      itemsByShard.computeIfAbsent(shardIndex, _ -> new ArrayDeque<>()).add(call);
     }
-    itemsByShard
-        .computeIfAbsent(shardIndex, _ -> new ArrayDeque<>())
-        .add(new PageItem(operation, callback));
   }
 
-  private void sendOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
+  /** A read with an aged token is repeated with the whole one if it misses a recent version. */
+  private Call createCall(int shardIndex, Operation operation, Consumer<Outcome> callback) {
+    RequestSettings settings = operation.request.settings;
+    if (!settings.recordsForwardedVersions()) {
+      return new Call(operation, RequestSettings.NO_AGED_CLOCK, callback);
+    }
+    Consumer<Outcome> recorder =
+        outcome -> {
+          if (!outcome.isFailure()) {
+            versions.recordVersion(operation.key, outcome.version, clock.getMonotonicNanos());
+          }
+          callback.accept(outcome);
+        };
+    Call wholeTokenCall = new Call(operation, RequestSettings.NO_AGED_CLOCK, recorder);
+    // The local replica's answers have no record.
+    if (settings.agedClock == RequestSettings.NO_AGED_CLOCK
+        || shardIndex == localShardIndex
+        || clock.getMonotonicNanos() - settings.agedSampleNanos
+            >= ForwardedVersions.RETENTION_NANOS) {
+      return wholeTokenCall;
+    }
+    long minVersion = versions.getVersion(operation.key);
+    return new Call(
+        operation,
+        settings.agedClock,
+        outcome -> {
+          if (outcome.isFailure() || outcome.version >= minVersion) {
+            recorder.accept(outcome);
+          } else {
+            sendOperation(shardIndex, wholeTokenCall);
+          }
+        });
+  }
+
+  private void sendOperation(int shardIndex, Call call) {
+    Operation operation = call.operation;
     RequestSettings settings = operation.request.settings;
     addArgument(!operation.write ? "CGET" : operation.value == null ? "CDEL" : "CSET");
     addArgument(operation.key);
@@ -113,9 +157,10 @@ final class RemoteCalls {
         shardIndex,
         settings,
         selectKind(operation),
-        operation.write ? operation : null,
+        operation,
+        call.maxTokenClock,
         operation.deadlineNanos,
-        reply -> callback.accept(parseOutcome(operation, reply)));
+        reply -> call.callback.accept(parseOutcome(operation, reply)));
   }
 
   /** The sender of a {@code LOCAL} write relies on the connection's order. */
@@ -127,15 +172,15 @@ final class RemoteCalls {
   }
 
   /** Its reply sends the next page, with a new default deadline if the shard has answered. */
-  private void sendPage(int shardIndex, ArrayDeque<PageItem> unsentItems, long deadlineNanos) {
-    List<PageItem> page = new ArrayList<>();
+  private void sendPage(int shardIndex, ArrayDeque<Call> unsentItems, long deadlineNanos) {
+    List<Call> page = new ArrayList<>();
     while (page.size() < MAX_PAGE_KEY_COUNT && !unsentItems.isEmpty()) {
       page.add(unsentItems.remove());
     }
     Operation first = page.getFirst().operation;
     addArgument("CMGET");
     addArgument(Integer.toString(page.size()));
-    for (PageItem item : page) {
+    for (Call item : page) {
       addArgument(item.operation.key);
     }
     addReadOptions(first);
@@ -143,6 +188,8 @@ final class RemoteCalls {
         shardIndex,
         first.request.settings,
         Kind.PAGE,
+        first,
+        page.stream().mapToLong(Call::maxTokenClock).max().orElseThrow(),
         deadlineNanos,
         reply -> {
           List<Outcome> outcomes = parsePage(first.request.settings.token, reply, page.size());
@@ -228,14 +275,22 @@ final class RemoteCalls {
       Kind kind,
       long deadlineNanos,
       Consumer<Reply> callback) {
-    sendCommand(shardIndex, settings, kind, /* write= */ null, deadlineNanos, callback);
+    sendCommand(
+        shardIndex,
+        settings,
+        kind,
+        /* operation= */ null,
+        RequestSettings.NO_AGED_CLOCK,
+        deadlineNanos,
+        callback);
   }
 
   private void sendCommand(
       int shardIndex,
       RequestSettings settings,
       Kind kind,
-      @Nullable Operation write,
+      @Nullable Operation operation,
+      long maxTokenClock,
       long deadlineNanos,
       Consumer<Reply> callback) {
     int epoch = slotMaps.get().getHighestEpoch(shardIndex);
@@ -253,7 +308,9 @@ final class RemoteCalls {
       addArgument(settings.options.seenClock);
     }
     addArgument("SESSION");
-    writer.writeToken(settings.token);
+    boolean checksVersions = maxTokenClock != RequestSettings.NO_AGED_CLOCK;
+    writer.writeToken(
+        checksVersions ? settings.token.copyTokenUpTo(maxTokenClock) : settings.token);
     ForwardedRequest request =
         new ForwardedRequest(
             writer.removeBytes(0),
@@ -262,10 +319,13 @@ final class RemoteCalls {
             deadlineNanos,
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
     request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
-    if (write != null) {
-      request.keyHash = KeyHash.hashKey(write.key);
+    request.checksVersions = checksVersions;
+    if (operation != null && operation.write) {
+      request.keyHash = KeyHash.hashKey(operation.key);
       request.abandonmentCheck =
-          write.request.canBeAbandoned() ? write.request::wasAbandoned : null;
+          operation.request.canBeAbandoned() ? operation.request::wasAbandoned : null;
+    } else {
+      request.expectsImmediateReply = operation != null && !settings.options.quorum;
     }
     unansweredCount++;
     forwarder.forwardRequest(shardIndex, request);

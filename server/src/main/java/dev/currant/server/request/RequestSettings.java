@@ -13,6 +13,7 @@ import dev.currant.server.resp.Confidence;
 public final class RequestSettings {
   public static final int NO_MAX_VALUE = Integer.MAX_VALUE;
   public static final long NO_ORIGIN_CLOCK = 0;
+  static final long NO_AGED_CLOCK = Long.MAX_VALUE;
   static final long NO_WRITE_ID = 0;
 
   private static final int DEFAULT_BILLIONTHS = 999_000_000;
@@ -46,6 +47,14 @@ public final class RequestSettings {
 
   /** Whether the command has a {@code SESSION} option. */
   public boolean explicitToken;
+
+  /**
+   * A clock that covers what the connection has seen of other shards, except the {@link
+   * ForwardedVersions} from {@link #agedSampleNanos} on; or {@link #NO_AGED_CLOCK}.
+   */
+  public long agedClock = NO_AGED_CLOCK;
+
+  public long agedSampleNanos;
 
   /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
   public boolean explicitDeadline;
@@ -85,6 +94,7 @@ public final class RequestSettings {
     monotonic = false;
     holdsInTakeover = false;
     explicitToken = false;
+    agedClock = NO_AGED_CLOCK;
     explicitDeadline = false;
     originClockId = NO_ORIGIN_CLOCK;
     writeId = NO_WRITE_ID;
@@ -134,6 +144,11 @@ public final class RequestSettings {
     token.mergeToken(source.token);
   }
 
+  /** Other commands can return a version before it is due, which plain reads must not await. */
+  public boolean recordsForwardedVersions() {
+    return !tagged && !explicitToken && confidenceBillionths > 0;
+  }
+
   /** Raises the confidence to 1. */
   public void refuseEstimates() {
     confidenceBillionths = Confidence.roundDown(1);
@@ -164,6 +179,8 @@ public final class RequestSettings {
     copy.monotonic = monotonic;
     copy.holdsInTakeover = holdsInTakeover;
     copy.explicitToken = explicitToken;
+    copy.agedClock = agedClock;
+    copy.agedSampleNanos = agedSampleNanos;
     copy.explicitDeadline = explicitDeadline;
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;

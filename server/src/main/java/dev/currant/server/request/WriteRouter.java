@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
@@ -66,9 +67,11 @@ final class WriteRouter {
    * that the replica has missed.
    */
   private boolean prefersPeer(RequestSettings settings, LocalReplicaView replica) {
+    Replica localReplica = replica.instance().replica();
     return !settings.local
         && (shard.isReadReplica()
-            || (!settings.options.bulk && replica.instance().replica().isResuming()));
+            || (!settings.options.bulk
+                && (localReplica.isResuming() || localReplica.hasSlowWrites())));
   }
 
   void attemptWrite(Operation write, WriteRoute route) {

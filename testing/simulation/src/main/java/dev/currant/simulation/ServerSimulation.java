@@ -92,6 +92,13 @@ public final class ServerSimulation {
         .runAndCheck();
   }
 
+  /** Runs {@code scenario} with the clients that {@code workloadFactory} creates. */
+  public static Result runWorkload(
+      ServerScenario scenario,
+      BiFunction<ServerCluster, ServerFaultInjector, ServerWorkload> workloadFactory) {
+    return new ServerSimulation(scenario, workloadFactory, null).runAndCheck();
+  }
+
   private Result runAndCheck() {
     Throwable failure;
     try {

@@ -27,8 +27,14 @@ final class Lease {
     return new Lease(startNanos, startWallMillis, durationNanos, coveredClock);
   }
 
-  /** The wall clock reveals a suspension during which the monotonic clock stopped. */
+  /**
+   * Returns whether the lease covers a call that had begun at these times. The wall clock reveals a
+   * suspension during which the monotonic clock stopped.
+   */
   boolean isValid(long nowNanos, long wallMillis) {
+    if (nowNanos < startNanos) {
+      return durationNanos > 0;
+    }
     long elapsedMillis = wallMillis - startWallMillis;
     return nowNanos - startNanos < durationNanos
         && elapsedMillis >= 0

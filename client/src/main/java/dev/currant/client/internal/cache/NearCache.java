@@ -65,6 +65,10 @@ public final class NearCache {
     missCount.increment();
   }
 
+  public void discountMiss() {
+    missCount.decrement();
+  }
+
   public long getHitCount() {
     return hitCount.sum();
   }

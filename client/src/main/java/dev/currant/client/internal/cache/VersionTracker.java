@@ -2,6 +2,7 @@ package dev.currant.client.internal.cache;
 
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.routing.VersionTable;
 import org.jspecify.annotations.Nullable;
 
 /**

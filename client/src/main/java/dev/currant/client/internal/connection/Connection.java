@@ -272,7 +272,7 @@ public final class Connection {
     }
     moving = reply.moving();
     listener.handleHealthReply(reply, probeQueuedNanos, nowNanos);
-    return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;
+    return reply.state();
   }
 
   private void handleReply(RespReader reader, long nowNanos) throws IOException {

@@ -15,8 +15,10 @@ import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,7 @@ public final class MultiGetRequest extends Request {
   }
 
   private final Batch batch;
-  private final int[] keyIndexes;
+  private int[] keyIndexes;
 
   /** The keys of further requests, once a reply has exceeded the node's size limit. */
   private int[] deferredKeyIndexes = NO_KEY_INDEXES;
@@ -112,8 +114,40 @@ public final class MultiGetRequest extends Request {
   }
 
   @Override
+  public boolean isCacheMiss() {
+    return true;
+  }
+
+  @Override
+  public boolean takeCachedResults(Function<byte[], @Nullable ReadResult> cache) {
+    long[] versions = Objects.requireNonNull(minimumVersions);
+    int[] missedKeyIndexes = new int[keyIndexes.length];
+    int missCount = 0;
+    for (int index = 0; index < keyIndexes.length; index++) {
+      int keyIndex = keyIndexes[index];
+      ReadResult hit = cache.apply(batch.keys[keyIndex]);
+      if (hit != null) {
+        batch.outcomes[keyIndex] = hit;
+      } else {
+        versions[missCount] = versions[index];
+        missedKeyIndexes[missCount++] = keyIndex;
+      }
+    }
+    if (missCount > 0) {
+      batch.missingItemCount.addAndGet(missCount - keyIndexes.length);
+      keyIndexes = Arrays.copyOf(missedKeyIndexes, missCount);
+    }
+    return missCount == 0;
+  }
+
+  @Override
   public boolean isRead() {
     return true;
+  }
+
+  @Override
+  public boolean expectsImmediateReply() {
+    return !options.isQuorum();
   }
 
   @Override

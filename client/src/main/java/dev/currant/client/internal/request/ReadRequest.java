@@ -10,14 +10,14 @@ import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A CGET. */
 public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   private static final byte[] CGET = RespEncoder.encodeArguments("CGET");
 
-  /** Whether the near cache may still answer this read. */
-  public final boolean isCacheMiss;
+  private final boolean isCacheMiss;
 
   /** Set while other misses may wait for this read; see {@code SharedMisses}. */
   public @Nullable ByteBuffer sharedKey;
@@ -34,8 +34,24 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   }
 
   @Override
+  public boolean isCacheMiss() {
+    return isCacheMiss;
+  }
+
+  @Override
+  public boolean takeCachedResults(Function<byte[], @Nullable ReadResult> cache) {
+    result = cache.apply(key);
+    return result != null;
+  }
+
+  @Override
   public boolean isRead() {
     return true;
+  }
+
+  @Override
+  public boolean expectsImmediateReply() {
+    return !options.isQuorum();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.routing.RoutedRequest;
 import dev.currant.protocol.routing.Times;
 import java.net.ProtocolException;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,22 +66,8 @@ public abstract class Request extends RoutedRequest<Request> {
   /** Whether later attempts omit {@code LOCAL}, and their rows are not cached. */
   public boolean allowsForwarding;
 
-  /** When the read may be hedged. */
-  public long hedgeNanos = Times.NEVER;
-
-  /** Whether the budget has granted or denied this read a hedge. */
-  public boolean hedgeDecided;
-
   /** By key, the version that a read must reach because it sends the aged token; else null. */
   public long @Nullable [] minimumVersions;
-
-  /** When the read may go to a second copy in the client's region. */
-  public long localHedgeNanos = Times.NEVER;
-
-  /** The local copies whose attempts began at {@link #timingStartNanos} and are still timed. */
-  public int timedMask;
-
-  public long timingStartNanos;
 
   /** The replicas whose answer has missed its minimum version. */
   public int behindMask;
@@ -128,8 +115,8 @@ public abstract class Request extends RoutedRequest<Request> {
   }
 
   @Override
-  public final long getNextHedgeNanos() {
-    return Math.min(hedgeNanos, localHedgeNanos);
+  public boolean expectsImmediateReply() {
+    return false;
   }
 
   /** Returns the number of arguments that {@link #encodeCommand} writes. */
@@ -197,9 +184,20 @@ public abstract class Request extends RoutedRequest<Request> {
     }
   }
 
+  /** Returns whether the near cache lacked a result that it may still give. */
+  public boolean isCacheMiss() {
+    return false;
+  }
+
+  /** Takes the hits of {@code cache} before the first attempt. Returns true if no key remains. */
+  public boolean takeCachedResults(Function<byte[], @Nullable ReadResult> cache) {
+    return false;
+  }
+
   /** Sets {@link #minimumVersions}, if this kind of request checks them. */
   public void captureMinimumVersions(VersionTracker tracker) {}
 
+  @Override
   public final boolean checksVersions() {
     return minimumVersions != null && !sendsCurrentToken;
   }

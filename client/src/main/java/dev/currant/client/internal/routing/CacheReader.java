@@ -67,6 +67,16 @@ public final class CacheReader {
         : new ReadResult(row.copyValue(), row.getVersion(), 1, ReadPath.LEASE);
   }
 
+  /** As {@link #findResult}, for a miss that was counted. */
+  @Nullable ReadResult retryMiss(
+      byte[] key, SessionTokens session, long nowNanos, long wallMillis) {
+    ReadResult hit = findResult(key, session, nowNanos, wallMillis);
+    if (hit != null) {
+      cache.discountMiss();
+    }
+    return hit;
+  }
+
   public void countMiss() {
     cache.countMiss();
   }

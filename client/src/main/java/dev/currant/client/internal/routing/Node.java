@@ -76,8 +76,6 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   /** Null for a voter, whose address follows the topology. */
   public final @Nullable NodeAddress readReplicaAddress;
 
-  final ReadLatency readLatency;
-
   private final boolean local;
   private final Owner owner;
   private final EventLoop loop;
@@ -107,7 +105,6 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     this.regionIndex = regionIndex;
     this.attemptBit = attemptBit;
     this.local = context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
-    this.readLatency = new ReadLatency(context.nearCache != null);
   }
 
   void scheduleConnection() {
@@ -145,6 +142,11 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   @Override
   public boolean isReady() {
     return healthy && !degraded;
+  }
+
+  @Override
+  public boolean hasSlowWrites() {
+    return connection != null && connection.detector.hasSlowWrites();
   }
 
   boolean isMoving() {

@@ -19,6 +19,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.routing.ReadPolicy;
 import dev.currant.protocol.routing.ShardRouter;
 import dev.currant.protocol.routing.TargetSelector;
 import java.util.Arrays;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one shard's requests from their start to their result. A {@link ShardRouter} chooses
- * their nodes; this class adds the near cache, hedging and retries. Owned by the shard's I/O
- * thread. See journal/client-failover.md.
+ * their nodes; this class adds the near cache and retries. Owned by the shard's I/O thread. See
+ * journal/client-failover.md.
  */
 public final class ShardDispatcher
     implements Request.Owner,
@@ -39,10 +40,6 @@ public final class ShardDispatcher
         EventLoop.Shard,
         SharedMisses.Listener,
         ShardRouter.Sender<Request, Node> {
-  /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
-  private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
-
-  private static final double MAX_HEDGE_TOKEN_COUNT = 20;
 
   /**
    * Copies in one region see a version within a few heartbeats; a fresh token costs a link delay.
@@ -71,16 +68,15 @@ public final class ShardDispatcher
 
   private final @Nullable CacheReader cacheReader;
   private final @Nullable SharedMisses sharedMisses;
+  private final @Nullable DelayedMisses delayedMisses;
   private final Node[] nodes;
-  private final Node localNode;
   private final ShardRouter<Request, Node> router;
-  private final LocalCopies localCopies;
+  private final ReadReplicaSet readReplicaSet;
   private final TargetSelector<Node> selector;
   private Topology appliedTopology;
   private final ReadDuplicator duplicator;
 
   private int missingFirstAttemptCount;
-  private double hedgeTokenCount;
   private long lastLocalAttemptNanos;
 
   /** The backlog at the node that new requests go to, or null. */
@@ -106,13 +102,21 @@ public final class ShardDispatcher
             ? null
             : new CacheReader(this, loop, topology, cache, tracker);
     this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, loop, cacheReader);
+    this.delayedMisses = cacheReader == null ? null : new DelayedMisses(this, loop, cacheReader);
     this.nodes = new Node[topology.regions.size()];
     Arrays.setAll(nodes, index -> new Node(this, context, loop, index, 1 << index, null));
-    this.localNode = nodes[topology.regions.indexOf(topology.localRegion)];
-    this.router = new ShardRouter<>(this, loop.timers, shard.writeFence);
+    this.router =
+        new ShardRouter<>(
+            this,
+            loop.timers,
+            shard.writeFence,
+            new ReadPolicy(
+                context.settings.hedgeBudgetRatio(),
+                cache != null,
+                context.hedgedReadCount::increment));
     this.selector = router.selector;
     selector.setTargets(List.of(nodes));
-    this.localCopies = new LocalCopies(context, this::startNode, selector);
+    this.readReplicaSet = new ReadReplicaSet(context, this::startNode, selector);
     this.duplicator = new ReadDuplicator(context, loop.timers, this::startNode);
   }
 
@@ -155,11 +159,18 @@ public final class ShardDispatcher
   private void applyTopology(Topology topology) {
     appliedTopology = topology;
     List<Topology.NodeAddress> readReplicas = topology.readReplicas.get(shard.shardIndex);
-    if (shard.tracker == null && !readReplicas.isEmpty()) {
-      shard.tracker =
-          new VersionTracker(topology.createEmptyToken(), null, context.clock.getNanos());
+    if (!readReplicas.isEmpty()) {
+      startTrackingVersions();
     }
-    localCopies.updateReadReplicas(readReplicas);
+    readReplicaSet.updateReadReplicas(readReplicas);
+  }
+
+  /** From now on, a read carries a token for which no copy must wait after another's reply. */
+  private void startTrackingVersions() {
+    if (shard.tracker == null) {
+      shard.tracker =
+          new VersionTracker(appliedTopology.createEmptyToken(), null, context.clock.getNanos());
+    }
   }
 
   /** Returns null unless the near cache may answer a read with {@code options}. Thread-safe. */
@@ -179,7 +190,7 @@ public final class ShardDispatcher
   @Override
   public void updateBacklog(Node node, long delayNanos) {
     if ((delayNanos > 0 || backlog != null)
-        && node.equals(selector.selectTarget(/* allowsReadReplica= */ true, 0))) {
+        && node.equals(router.selectReadTarget(context.clock.getNanos()))) {
       backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
     }
   }
@@ -200,25 +211,31 @@ public final class ShardDispatcher
         request instanceof WriteRequest write
             ? new LaneKey(write.session, KeyHash.hashKey(write.key))
             : null);
-    if (request.isRead()) {
-      hedgeTokenCount =
-          Math.min(MAX_HEDGE_TOKEN_COUNT, hedgeTokenCount + context.settings.hedgeBudgetRatio());
-    }
 
     VersionTracker currentTracker = shard.tracker;
     if (currentTracker != null) {
       request.captureMinimumVersions(currentTracker);
     }
-    // Another region grants no lease in time, so its answer could not be shared.
-    boolean shared =
-        sharedMisses != null
-            && selector.selectLocalCopy(0) != null
-            && request instanceof ReadRequest read
-            && read.isCacheMiss
-            && sharedMisses.tryShareRequest(read, nowNanos);
-    if (!shared) {
+    if (!tryAwaitCache(request, nowNanos)) {
       routeRequest(request, nowNanos);
     }
+  }
+
+  /** Another region grants no lease in time, so its answer could not serve other reads. */
+  private boolean tryAwaitCache(Request request, long nowNanos) {
+    if (sharedMisses == null
+        || delayedMisses == null
+        || !request.isCacheMiss()
+        || !CacheReader.allowsHit(request.options)) {
+      return false;
+    }
+    Node target = router.selectReadTarget(nowNanos);
+    return target != null
+        && target.isLocal()
+        && target.isReady()
+        && (delayedMisses.tryDelayRead(request, nowNanos)
+            || (request instanceof ReadRequest read
+                && sharedMisses.tryShareRequest(read, nowNanos)));
   }
 
   @Override
@@ -243,8 +260,19 @@ public final class ShardDispatcher
   @Override
   public void handleReply(
       Request request, Node node, @Nullable CurrantException error, long nowNanos) {
-    localCopies.recordReply(
-        request, node, error == null || error.equals(Request.OLDER_VERSION_ERROR), nowNanos);
+    boolean succeeded = error == null || error.equals(Request.OLDER_VERSION_ERROR);
+    boolean leavesRegion = router.recordReply(request, node, succeeded, nowNanos);
+    if (!node.isLocal() && !request.finished) {
+      startTrackingVersions();
+    }
+    endAttempt(request, node, error, nowNanos);
+    if (leavesRegion) {
+      rerouteRequests();
+    }
+  }
+
+  private void endAttempt(
+      Request request, Node node, @Nullable CurrantException error, long nowNanos) {
     if (!request.endAttempt(node)) {
       return;
     }
@@ -265,13 +293,15 @@ public final class ShardDispatcher
     request.lastError = error;
     request.refusedMask |= node.attemptBit;
     boolean hasOtherCopy =
-        request.minimumVersions != null && localCopies.hasUsableCopy(request.refusedMask);
+        request.minimumVersions != null && readReplicaSet.hasUsableCopy(request.refusedMask);
     if (error.getCode() == ErrorCode.UNAVAILABLE
         || (error.getCode() == ErrorCode.BUSY && hasOtherCopy)) {
       routeRequest(request, nowNanos);
       router.resumeWrites(request, nowNanos);
     } else if (request.attemptMask == 0
-        && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
+        && !(request.isRead()
+            && error.getCode() == ErrorCode.BUSY
+            && router.tryHedge(request, nowNanos))) {
       settleRequest(request, error, nowNanos);
     }
   }
@@ -335,16 +365,9 @@ public final class ShardDispatcher
       finishRequest(request, CurrantException.createForCode(ErrorCode.UNAVAILABLE, detail));
       return;
     }
-    if (nowNanos >= request.localHedgeNanos) {
-      localCopies.hedgeRead(request, nowNanos);
-    }
-    if (!hasHealthyAttempt(request)) {
+    router.startDueHedges(request, nowNanos);
+    if (!router.hasHealthyAttempt(request)) {
       request.refusedMask = 0;
-    } else if (nowNanos >= request.hedgeNanos) {
-      hedgeRead(request);
-    }
-    if (nowNanos >= request.hedgeNanos) {
-      request.hedgeNanos = NEVER;
     }
     routeRequest(request, nowNanos);
   }
@@ -373,11 +396,8 @@ public final class ShardDispatcher
   }
 
   @Override
-  public int prepareRequest(Request request, long nowNanos) {
-    if (request.checksVersions()) {
-      localCopies.startRead(request, nowNanos);
-    }
-    return 0;
+  public void sendDuplicate(Request read, Node node, long nowNanos) {
+    node.enqueueRequest(read);
   }
 
   /**
@@ -400,13 +420,11 @@ public final class ShardDispatcher
             + context.platform.getRandom().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
   }
 
-  /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
   @Override
   public void ensureAttempt(Request request, Node node, long nowNanos) {
     boolean remote = !node.isLocal();
     if ((request.attemptMask & node.attemptBit) == 0) {
       node.enqueueRequest(request);
-      request.hedgeNanos = NEVER;
       if (remote) {
         context.failoverCount.increment();
       } else {
@@ -416,36 +434,6 @@ public final class ShardDispatcher
         duplicator.duplicateRead(request, node, nowNanos - lastLocalAttemptNanos, nowNanos);
       }
     }
-    if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
-      Node alternative =
-          selector.selectTarget(
-              /* allowsReadReplica= */ false,
-              node.attemptBit | (remote ? 0 : localNode.attemptBit));
-      if (alternative != null) {
-        long roundTripNanos =
-            alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
-        request.hedgeNanos = nowNanos + roundTripNanos + HEDGE_MARGIN_NANOS;
-      }
-    }
-  }
-
-  /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
-  private boolean hedgeRead(Request request) {
-    Node node =
-        selector.selectTarget(
-            request.allowsReadReplica(), request.attemptMask | request.refusedMask);
-    request.hedgeDecided |= node != null;
-    if (node == null || hedgeTokenCount < 1) {
-      return false;
-    }
-    hedgeTokenCount--;
-    context.hedgedReadCount.increment();
-    node.enqueueRequest(request);
-    return true;
-  }
-
-  private boolean hasHealthyAttempt(Request request) {
-    return selector.selectTarget(request.allowsReadReplica(), ~request.attemptMask) != null;
   }
 
   private CurrantException createTimeoutError(Request request) {
@@ -494,6 +482,9 @@ public final class ShardDispatcher
       request.session.mergeShardTokens();
     }
     loop.completeRequest(request, error);
+    if (delayedMisses != null) {
+      delayedMisses.releaseWaitingReads(request);
+    }
     if (sharedMisses != null && request instanceof ReadRequest read) {
       sharedMisses.releaseWaitingReads(read);
     } else if (!request.isRead()) {

@@ -2,7 +2,6 @@ package dev.currant.client.internal.routing;
 
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.waitUntil;
-import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LocalCopiesTest {
+  /** Eight times the burst that the hedge budget allows. */
+  private static final int STALLED_READ_COUNT = 256;
+
   @Test
   void readsAreSpreadOverBothCopiesAndWritesGoToTheVoter() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
@@ -86,7 +87,7 @@ class LocalCopiesTest {
             byte[] key = (reads.size() / 2 % 2 + ":" + reads.size()).getBytes(UTF_8);
             reads.add(client.getAsync(key, options));
             reads.add(client.getAsync(key, options));
-            return reads.size() >= 8 * LocalHedgePolicy.MAX_BURST_PACKET_COUNT;
+            return reads.size() >= STALLED_READ_COUNT;
           });
 
       assertThat(reads).allMatch(read -> read.join().getVersion() == 1);
@@ -136,21 +137,5 @@ class LocalCopiesTest {
               "remote".equals(client.get("key", LONG_DEADLINE).getValueAsString())
                   && client.getStatistics().openConnectionCount() == 1);
     }
-  }
-
-  @Test
-  void hedgesStayWithinThePacketBudgetAndTheDelayWithinItsBounds() {
-    LocalHedgePolicy policy = new LocalHedgePolicy();
-    int hedgePacketCount = 0;
-    for (long millis = 1; millis <= 1_000; millis++) {
-      policy.recordRead(millis * NANOS_PER_MILLI);
-      policy.recordLateRead();
-      hedgePacketCount += policy.tryHedge(millis * NANOS_PER_MILLI) ? 1 : 0;
-    }
-    assertThat(hedgePacketCount).isBetween(200, 200 + LocalHedgePolicy.MAX_BURST_PACKET_COUNT);
-    assertThat(policy.getDelayNanos()).isEqualTo(LocalHedgePolicy.MAX_DELAY_NANOS);
-
-    IntStream.range(0, 10_000).forEach(count -> policy.recordRead(0));
-    assertThat(policy.getDelayNanos()).isEqualTo(LocalHedgePolicy.MIN_DELAY_NANOS);
   }
 }

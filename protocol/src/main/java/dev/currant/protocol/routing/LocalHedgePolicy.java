@@ -1,4 +1,4 @@
-package dev.currant.client.internal.routing;
+package dev.currant.protocol.routing;
 
 import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 

@@ -1,9 +1,9 @@
-package dev.currant.client.internal.cache;
+package dev.currant.protocol.routing;
 
 import dev.currant.protocol.Versions;
 
 /** The highest version by key hash, in one array with linear probing. Not thread-safe. */
-final class VersionTable {
+public final class VersionTable {
   private static final int MIN_CAPACITY = 16;
 
   /** Pairs of hash and version. {@link Versions#NEVER_WRITTEN} marks an unused pair. */
@@ -11,20 +11,20 @@ final class VersionTable {
 
   private int keyCount;
 
-  VersionTable(int expectedKeyCount) {
+  public VersionTable(int expectedKeyCount) {
     pairs = new long[8 * Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount))];
   }
 
-  int getKeyCount() {
+  public int getKeyCount() {
     return keyCount;
   }
 
-  long getVersion(long hash) {
+  public long getVersion(long hash) {
     return pairs[findIndex(hash) + 1];
   }
 
   /** Keeps the higher of {@code version} and the key's previous one, and returns the previous. */
-  long raiseVersion(long hash, long version) {
+  public long raiseVersion(long hash, long version) {
     int index = findIndex(hash);
     long previousVersion = pairs[index + 1];
     if (version > previousVersion) {

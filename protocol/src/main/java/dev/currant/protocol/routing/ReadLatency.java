@@ -1,6 +1,4 @@
-package dev.currant.client.internal.routing;
-
-import dev.currant.protocol.routing.Times;
+package dev.currant.protocol.routing;
 
 /** The recent read latency of one node. It is handed the time. Owned by one I/O thread. */
 final class ReadLatency {

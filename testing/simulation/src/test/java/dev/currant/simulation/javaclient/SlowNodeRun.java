@@ -1,0 +1,261 @@
+package dev.currant.simulation.javaclient;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.currant.client.CurrantClient;
+import dev.currant.client.internal.MultiplexingClient;
+import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.protocol.Slots;
+import dev.currant.simulation.ServerSimulation;
+import dev.currant.simulation.resp.PlainConnection;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ServerScenario;
+import dev.currant.simulation.server.ServerCluster;
+import dev.currant.simulation.server.ServerMachine;
+import dev.currant.simulation.server.ServerWorkload;
+import dev.currant.simulation.storage.KeySpace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Measures one region's requests, on virtual time, while its voter of shard 0 is impaired. */
+final class SlowNodeRun implements ServerWorkload {
+  static final long FAULT_START_NANOS = 4 * SECOND;
+  static final long FAULT_END_NANOS = 12 * SECOND;
+  private static final long TRAFFIC_START_NANOS = 2 * SECOND;
+  private static final long TRAFFIC_END_NANOS = 14 * SECOND;
+  private static final int KEY_COUNT = 200;
+  private static final int READS_PER_WRITE = 5;
+  private static final String VALUE = "12345678";
+
+  enum Route {
+    JAVA_CLIENT,
+    /** Plain commands to the region's voter of shard 1. */
+    FORWARDER,
+    /** Plain commands to the region's read replica. */
+    READ_REPLICA
+  }
+
+  enum Impairment {
+    NONE,
+    /** The process runs for 1 ms at a time, with pauses of 4 to 40 ms. */
+    STARVATION,
+    /** The node answers probes at once, while its reads wait for the replica thread. */
+    REPLICA_THREAD_BACKLOG,
+    REPEATED_PAUSES,
+    FREEZE,
+    SLOW_DISK,
+    CRASH
+  }
+
+  /** The outcomes of the requests that were sent from {@link #FAULT_START_NANOS} on. */
+  static final class Outcomes {
+    final List<Long> latenciesNanos = new ArrayList<>();
+    final List<String> errors = new ArrayList<>();
+
+    double computePercentileMillis(int percent) {
+      return (double)
+              latenciesNanos.stream().sorted().toList().get(latenciesNanos.size() * percent / 100)
+          / MILLISECOND;
+    }
+  }
+
+  final Outcomes reads = new Outcomes();
+  final Outcomes hotKeyReads = new Outcomes();
+  final Outcomes writes = new Outcomes();
+  final ServerScenario scenario;
+
+  /** Whether the client has a near cache, and its I/O thread runs only every 30 ms. */
+  boolean saturatesClient;
+
+  CurrantClient client;
+
+  private final Route route;
+  private final int regionIndex;
+  private final List<byte[]> keys;
+  private ServerCluster cluster;
+  private SimulationContext context;
+  private PlainConnection readConnection;
+  private PlainConnection hotKeyConnection;
+  private PlainConnection writeConnection;
+  private long requestCount;
+  private int unansweredCount;
+
+  SlowNodeRun(
+      long seed, Route route, Impairment impairment, int regionIndex, boolean hasReadReplicas) {
+    this.route = route;
+    this.regionIndex = regionIndex;
+    Scenario replicas = new Scenario(seed, 3, 2);
+    replicas.setRoundTripsMillis(12, 70, 62);
+    replicas.keyCount = KEY_COUNT;
+    // A topology numbers the read replicas by region.
+    IntStream.range(0, hasReadReplicas ? regionIndex + 1 : 0).forEach(replicas::addReadReplica);
+    scenario = new ServerScenario(replicas);
+    scenario.layout =
+        route == Route.FORWARDER
+            ? ServerScenario.Layout.TWO_SHARDS
+            : ServerScenario.Layout.ONE_SHARD;
+    replicas.shardCount = scenario.getShardCount();
+    scenario.ioThreadCount = 1;
+    scenario.trafficEndNanos = TRAFFIC_END_NANOS;
+    keys =
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(new KeySpace(replicas.longKeys, replicas.keySuffix)::getKey)
+            .filter(key -> Slots.computeSlot(key) < Slots.SLOT_COUNT / 2)
+            .toList();
+    switch (impairment) {
+      case NONE -> {}
+      case STARVATION -> addPauses(FaultKind.FREEZE, 4, 40, 1);
+      case REPLICA_THREAD_BACKLOG -> addPauses(FaultKind.REPLICA_THREAD_PAUSE, 150, 240, 1);
+      case REPEATED_PAUSES -> addPauses(FaultKind.FREEZE, 50, 200, 875);
+      case FREEZE -> addFault(FaultKind.FREEZE, 0);
+      case SLOW_DISK -> addFault(FaultKind.THROTTLED_DISK, 250 * MILLISECOND);
+      case CRASH -> addFault(FaultKind.CRASH, 0);
+    }
+  }
+
+  /** Returns the violations. */
+  List<String> runTraffic() {
+    return ServerSimulation.runWorkload(
+            scenario,
+            (newCluster, _) -> {
+              cluster = newCluster;
+              context = cluster.getContext();
+              return this;
+            })
+        .violations();
+  }
+
+  private void addFault(FaultKind kind, long magnitude) {
+    long durationNanos = FAULT_END_NANOS - FAULT_START_NANOS;
+    scenario.replicas.faults.add(
+        new Fault(kind, FAULT_START_NANOS, durationNanos, regionIndex, regionIndex, magnitude));
+  }
+
+  private void addPauses(FaultKind kind, long minMillis, long maxMillis, long gapMillis) {
+    SplittableRandom random = new SplittableRandom(scenario.replicas.seed);
+    for (long startNanos = FAULT_START_NANOS; startNanos < FAULT_END_NANOS; ) {
+      long durationNanos = random.nextLong(minMillis * MILLISECOND, maxMillis * MILLISECOND);
+      scenario.replicas.faults.add(new Fault(kind, startNanos, durationNanos, regionIndex));
+      startNanos += durationNanos + gapMillis * MILLISECOND;
+    }
+  }
+
+  @Override
+  public void scheduleTraffic() {
+    context.events().scheduleAt(SECOND, this::connectClient);
+    context.events().scheduleAt(TRAFFIC_START_NANOS, this::sendRequests);
+  }
+
+  private void connectClient() {
+    if (route != Route.JAVA_CLIENT) {
+      ServerMachine node =
+          route == Route.FORWARDER
+              ? cluster.getMachine(1, regionIndex)
+              : cluster.getMachine(0, scenario.replicas.replicaCount + regionIndex);
+      readConnection = new PlainConnection(cluster, node);
+      hotKeyConnection = new PlainConnection(cluster, node);
+      writeConnection = new PlainConnection(cluster, node);
+      return;
+    }
+    ClientSettings settings =
+        new ClientSettings(
+            List.of(cluster.getMachine(0, regionIndex).getAddress()),
+            ServerCluster.formatRegion(regionIndex),
+            /* password= */ null,
+            /* tlsConnector= */ null,
+            /* allowsPlaintextPassword= */ false,
+            /* nearCacheBytes= */ saturatesClient ? 1 << 20 : 0,
+            /* ioThreadCount= */ 1,
+            /* maxInFlightRequests= */ 4096,
+            /* hedgeBudgetRatio= */ 0.02,
+            /* duplicatesFailoverReads= */ true,
+            /* connectTimeout= */ Duration.ofSeconds(1),
+            Duration.ofNanos(200_000),
+            /* callbackExecutor= */ null);
+    ClientMachine machine =
+        new ClientMachine(cluster, regionIndex, /* meanPointsPerPreemption= */ 0);
+    if (saturatesClient) {
+      context.events().scheduleAt(TRAFFIC_START_NANOS, () -> pauseRepeatedly(machine));
+    }
+    var _ =
+        MultiplexingClient.connectAsync(settings, machine)
+            .thenAccept(connected -> client = connected);
+  }
+
+  private void pauseRepeatedly(ClientMachine machine) {
+    long endNanos = context.getNowNanos() + 30 * MILLISECOND;
+    machine.pauseProcess(endNanos, /* suspends= */ false);
+    context.events().scheduleAt(endNanos + MILLISECOND / 10, () -> pauseRepeatedly(machine));
+  }
+
+  /** A tenth of the reads and half of the writes are of the hot key. */
+  private void sendRequests() {
+    boolean readsHotKey = context.drawBoolean(0.1);
+    byte[] key = drawKey(readsHotKey);
+    recordOutcome(
+        readsHotKey ? hotKeyReads : reads,
+        route == Route.JAVA_CLIENT
+            ? client.getAsync(key)
+            : (readsHotKey ? hotKeyConnection : readConnection)
+                .sendCommand("GET", new String(key, ISO_8859_1)));
+    if (++requestCount % READS_PER_WRITE == 0) {
+      key = drawKey(context.drawBoolean(0.5));
+      recordOutcome(
+          writes,
+          route == Route.JAVA_CLIENT
+              ? client.setAsync(key, VALUE.getBytes(ISO_8859_1))
+              : writeConnection.sendCommand("SET", new String(key, ISO_8859_1), VALUE));
+    }
+    if (context.getNowNanos() < scenario.trafficEndNanos) {
+      context.events().scheduleAfter(context.drawUpTo(2 * MILLISECOND), this::sendRequests);
+    }
+  }
+
+  private byte[] drawKey(boolean isHot) {
+    return keys.get(isHot ? 0 : context.random().nextInt(1, keys.size()));
+  }
+
+  private void recordOutcome(Outcomes outcomes, CompletableFuture<?> result) {
+    long startNanos = context.getNowNanos();
+    unansweredCount++;
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              unansweredCount--;
+              if (startNanos >= FAULT_START_NANOS) {
+                outcomes.latenciesNanos.add(context.getNowNanos() - startNanos);
+                if (failure != null) {
+                  outcomes.errors.add(startNanos / MILLISECOND + " ms: " + failure.getMessage());
+                }
+              }
+            });
+  }
+
+  @Override
+  public void startFinalRequests() {}
+
+  @Override
+  public Optional<String> findUnfinishedWork() {
+    return unansweredCount == 0
+        ? Optional.empty()
+        : Optional.of(unansweredCount + " requests are unanswered");
+  }
+
+  @Override
+  public void checkHistory() {}
+
+  @Override
+  public long getRequestCount() {
+    return requestCount;
+  }
+}
