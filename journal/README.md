@@ -13,6 +13,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)
 - [Client failover and hedging](client-failover.md)
+- [Routing around a slow node](slow-nodes.md)
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
 - [The Java client on an injected platform](client-platform.md)
