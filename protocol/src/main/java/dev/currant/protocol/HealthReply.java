@@ -1,6 +1,5 @@
 package dev.currant.protocol;
 
-import dev.currant.protocol.routing.FailureDetector.NodeState;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -12,7 +11,7 @@ import java.util.regex.Pattern;
  * @param moving whether the shard has a slot move; reported only with {@code topologyVersion}
  */
 public record HealthReply(
-    NodeState state, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
+    HealthState state, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
   /** The tag of the unrequested reply that gives a later version to a client that sent its own. */
   public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
 
@@ -43,11 +42,11 @@ public record HealthReply(
   }
 
   /** A later release may add a state, in which the node serves too. */
-  private static NodeState parseState(String word) {
+  private static HealthState parseState(String word) {
     return switch (word) {
-      case "DEGRADED" -> NodeState.DEGRADED;
-      case "SLOW_WRITES" -> NodeState.SLOW_WRITES;
-      default -> NodeState.READY;
+      case "DEGRADED" -> HealthState.DEGRADED;
+      case "SLOW_WRITES" -> HealthState.SLOW_WRITES;
+      default -> HealthState.READY;
     };
   }
 

@@ -3,6 +3,7 @@ package dev.currant.protocol.routing;
 import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 import static dev.currant.protocol.routing.Times.NEVER;
 
+import dev.currant.protocol.HealthState;
 import java.util.Arrays;
 
 /**
@@ -16,15 +17,6 @@ import java.util.Arrays;
  * journal/client-failover.md.
  */
 public final class FailureDetector {
-  /** What the node said of itself in its last probe reply. */
-  public enum NodeState {
-    READY,
-    /** It is ready for reads, but a peer would coordinate writes better. */
-    SLOW_WRITES,
-    /** It answers from its own copy, but a ready replica would do better. */
-    DEGRADED,
-    LOADING
-  }
 
   static final long PROBE_DELAY_NANOS = 2 * NANOS_PER_MILLI;
 
@@ -62,7 +54,7 @@ public final class FailureDetector {
   private long roundTripNanos;
   private long shortestRoundTripNanos = NEVER;
   private long referenceRoundTripNanos = NEVER / 2;
-  private NodeState state = NodeState.LOADING;
+  private HealthState state = HealthState.LOADING;
   private long lastReceiveNanos;
   private long silenceStartNanos = NEVER;
   private long probeSentNanos = NEVER;
@@ -96,15 +88,15 @@ public final class FailureDetector {
 
   /** Returns whether the node served from its own copy at its last probe reply. */
   public boolean isServing() {
-    return state != NodeState.LOADING;
+    return state != HealthState.LOADING;
   }
 
   public boolean isDegraded() {
-    return state == NodeState.DEGRADED;
+    return state == HealthState.DEGRADED;
   }
 
   public boolean hasSlowWrites() {
-    return state == NodeState.SLOW_WRITES;
+    return state == HealthState.SLOW_WRITES;
   }
 
   public boolean hasProbeReply() {
@@ -182,7 +174,7 @@ public final class FailureDetector {
     suspectedNanos = NEVER;
   }
 
-  public void recordProbeReply(long nowNanos, NodeState reportedState) {
+  public void recordProbeReply(long nowNanos, HealthState reportedState) {
     if (probeSentNanos == NEVER) {
       return;
     }
@@ -204,7 +196,7 @@ public final class FailureDetector {
     probeSentNanos = NEVER;
     probeDelayShift = Math.min(MAX_PROBE_DELAY_SHIFT, probeDelayShift + 1);
     long intervalNanos =
-        state == NodeState.READY ? idleProbeIntervalNanos : SHORT_PROBE_INTERVAL_NANOS;
+        state == HealthState.READY ? idleProbeIntervalNanos : SHORT_PROBE_INTERVAL_NANOS;
     periodicProbeNanos = nowNanos + (probeReplyCount < INITIAL_SAMPLE_COUNT ? 0 : intervalNanos);
   }
 
@@ -225,7 +217,7 @@ public final class FailureDetector {
 
   /** Records the end of the connection, for an owner whose next probe is a connection attempt. */
   public void recordDisconnect(long nowNanos) {
-    state = NodeState.LOADING;
+    state = HealthState.LOADING;
     probeSentNanos = NEVER;
     silenceStartNanos = NEVER;
     suspectedNanos = NEVER;

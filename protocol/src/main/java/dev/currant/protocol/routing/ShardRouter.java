@@ -4,6 +4,7 @@ import static dev.currant.protocol.routing.Times.NEVER;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.HealthState;
 import dev.currant.protocol.WriteFence;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -195,10 +196,7 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       return;
     }
     writeFence.recordHealthReply(
-        sentNanos,
-        nowNanos,
-        reply.shardClock().getAsLong(),
-        reply.state() == FailureDetector.NodeState.DEGRADED);
+        sentNanos, nowNanos, reply.shardClock().getAsLong(), reply.state() == HealthState.DEGRADED);
     if (awaitingShardClock) {
       awaitingShardClock = false;
       rerouteRequests(nowNanos);

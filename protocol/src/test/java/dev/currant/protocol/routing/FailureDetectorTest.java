@@ -3,6 +3,7 @@ package dev.currant.protocol.routing;
 import static dev.currant.protocol.routing.Times.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.protocol.HealthState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,7 +22,7 @@ class FailureDetectorTest {
 
   private static void answerProbe(FailureDetector detector, long sentNanos, long roundTripNanos) {
     detector.recordProbeSent(sentNanos);
-    detector.recordProbeReply(sentNanos + roundTripNanos, FailureDetector.NodeState.READY);
+    detector.recordProbeReply(sentNanos + roundTripNanos, HealthState.READY);
     detector.recordReceive(sentNanos + roundTripNanos, true);
   }
 
@@ -32,7 +33,7 @@ class FailureDetectorTest {
       long sentNanos = index * 1_000_000_000;
       congested.recordProbeSent(sentNanos);
       congested.recordProbeReply(
-          sentNanos + (index == 0 ? 100_000 : 40_000_000), FailureDetector.NodeState.READY);
+          sentNanos + (index == 0 ? 100_000 : 40_000_000), HealthState.READY);
     }
     assertThat(congested.getRoundTripNanos()).isEqualTo(40_000_000);
     assertThat(congested.getShortestRoundTripNanos()).isEqualTo(100_000);
@@ -66,7 +67,7 @@ class FailureDetectorTest {
     detector.recordProbeSent(2010 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isBetween(2020 * MILLI, 2026 * MILLI);
 
-    detector.recordProbeReply(2010 * MILLI, FailureDetector.NodeState.READY);
+    detector.recordProbeReply(2010 * MILLI, HealthState.READY);
     for (int index = 0; index < 12; index++) {
       answerProbe(detector, 3000 * MILLI, 0);
     }
@@ -80,7 +81,7 @@ class FailureDetectorTest {
     detector.recordOverload(10 * MILLI);
     detector.recordProbeSent(12 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isEqualTo(262 * MILLI);
-    detector.recordProbeReply(12 * MILLI, FailureDetector.NodeState.READY);
+    detector.recordProbeReply(12 * MILLI, HealthState.READY);
     detector.recordProbeSent(1010 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isEqualTo(1013 * MILLI);
   }

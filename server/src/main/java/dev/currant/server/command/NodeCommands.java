@@ -3,7 +3,7 @@ package dev.currant.server.command;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
-import dev.currant.protocol.routing.FailureDetector.NodeState;
+import dev.currant.protocol.HealthState;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.forward.NodeHealth;
@@ -90,11 +90,11 @@ final class NodeCommands {
     }
     OptionalLong shardClock =
         namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
-    NodeState healthyState =
-        instance.replica().hasSlowWrites() ? NodeState.SLOW_WRITES : NodeState.READY;
+    HealthState healthyState =
+        instance.replica().hasSlowWrites() ? HealthState.SLOW_WRITES : HealthState.READY;
     writer.writeStatus(
         new HealthReply(
-                services.reportHealth() == NodeHealth.HEALTHY ? healthyState : NodeState.DEGRADED,
+                services.reportHealth() == NodeHealth.HEALTHY ? healthyState : HealthState.DEGRADED,
                 shardClock,
                 topologyVersion,
                 topologyVersion.isPresent() && services.forwarder().getRouting().hasOwnMove())

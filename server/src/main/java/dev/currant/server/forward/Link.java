@@ -1,9 +1,9 @@
 package dev.currant.server.forward;
 
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.HealthState;
 import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.routing.FailureDetector;
-import dev.currant.protocol.routing.FailureDetector.NodeState;
 import dev.currant.protocol.routing.Target;
 import dev.currant.protocol.routing.Times;
 import dev.currant.server.config.Address;
@@ -417,7 +417,7 @@ final class Link implements Target {
       HealthReply report =
           reply.getErrorCode() == null ? HealthReply.parseText(reply.getText()) : null;
       established = true;
-      NodeState state = report == null ? NodeState.LOADING : report.state();
+      HealthState state = report == null ? HealthState.LOADING : report.state();
       reportNanos = nowNanos;
       detector.recordProbeReply(nowNanos, state);
       listener.observeProbeReply(Link.this, report, probeSentNanos, nowNanos);

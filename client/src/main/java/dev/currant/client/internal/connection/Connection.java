@@ -16,11 +16,11 @@ import dev.currant.client.internal.transport.NodeChannel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.HealthState;
 import dev.currant.protocol.resp.ReplyBuffer;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.routing.FailureDetector;
-import dev.currant.protocol.routing.FailureDetector.NodeState;
 import dev.currant.protocol.routing.Times;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -257,12 +257,12 @@ public final class Connection {
     channel.closeSocket();
   }
 
-  private NodeState readProbeReply(
+  private HealthState readProbeReply(
       RespReader reader, @Nullable CurrantException error, long nowNanos) throws IOException {
     if (error != null) {
       probeError = String.valueOf(error.getMessage());
       // An exception has the code UNAVAILABLE for a LOADING reply too.
-      return error.getCode() == ErrorCode.UNAVAILABLE ? NodeState.LOADING : NodeState.READY;
+      return error.getCode() == ErrorCode.UNAVAILABLE ? HealthState.LOADING : HealthState.READY;
     }
     HealthReply reply;
     try {
