@@ -10,4 +10,4 @@
 
 **Cost,** by reasoning. The first write on an idle link takes one more round trip, usually within the region.
 
-**Test.** The check `UNEXPECTED_ERROR` of the runs with servers, in which a crashed machine sometimes closes no connection. None of 3,000 showed the bug afterwards. It has no scripted test.
+**Test.** The check `UNEXPECTED_ERROR` of the runs with servers, in which a crashed machine sometimes closes no connection. None of 3,000 showed the bug afterwards. `ForwarderTest.writeAvoidsANodeThatDiedWhileItsLinkWasIdle` covers the write.

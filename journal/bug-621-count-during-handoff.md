@@ -8,4 +8,4 @@
 
 **Fix.** A node also counts the slots that it can read, as a scan of one shard does. While both shards answer reads, both now count those keys.
 
-**Test.** The check `KEY_COUNT`. It has no scripted test.
+**Test.** The check `KEY_COUNT`, and `HandoffKeyCountTest`.

@@ -593,3 +593,19 @@ Each scenario ran once with seed 1, on 12 cores of a machine whose other 20 were
 
 In the six, most failed requests were writes with unconfirmed stamps, which is a cost of the clock fixes: [bug 440](bug-440-pause-fails-contended-writes.md), and probably [bug 301](bug-301-contended-write-without-prompt-echo.md) in `cut_one_link`, which failed in four of them.
 At e190e018, on seven busy cores, `replacement` passed.
+
+## The check at be867723
+
+`order_checks.py` adds two checks: version order across the keys of a shard, also after a node's `UNKNOWN`, and linearizable `GET`, `MGET` and `EXISTS`. Neither has a tolerance.
+As a negative control, the second finds 276 violations among the reads at confidence 0 of `off`.
+
+Each scenario ran once with seed 1, on two vCPUs that builds also used.
+
+| Scenario | Reads | Minutes | Safety checks | Other failures |
+| --- | --- | --- | --- | --- |
+| `adaptive` | 1,941,379 | 7.5 | Passed | Deadlines; availability once |
+| `small-buffers` | 1,852,744 | 6.7 | Passed | Deadlines; availability 3 times |
+| `off` | 2,062,452 | 17.8 | Passed | Deadlines; availability 19 times; coverage, since sessions without tokens never went backwards and one phase had no bulk write |
+
+Whether due times or the overload silenced that control of `off` is not known.
+`operations` ended without final reads: the check killed the importer's only seed after a fixed 3 s, before the importer had connected. It now waits for the importer's progress.

@@ -33,6 +33,9 @@ Only the first region's voter creates a shard, and only while it hears all the o
 every node, which it does only if all are empty, and then creates the prepared shards. A node deletes the file with its first data. A cluster whose disks are all
 empty has no evidence left, so the command also writes `cluster-created` beside the topology file.
 
+**A reshard** creates a destination only if `Topology.hasFormerSlots` is false. A shard that was removed and added again counts as new. The topology names only a slot's first and previous owner,
+so an added shard whose former slots have all moved again counts as new too. It has no rows to lose.
+
 ## Options that were rejected
 
 All by reasoning; none was built.

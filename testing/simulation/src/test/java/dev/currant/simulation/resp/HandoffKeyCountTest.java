@@ -1,0 +1,80 @@
+package dev.currant.simulation.resp;
+
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.Slots;
+import dev.currant.server.config.TopologyFile;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
+import dev.currant.simulation.scenario.ServerScenario;
+import dev.currant.simulation.server.ServerMachine;
+import dev.currant.simulation.storage.KeySpace;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Bug 621: the only key moves, while a client asks the source and then the destination. */
+final class HandoffKeyCountTest {
+  private long nowMillis = 2000;
+
+  @Test
+  void someShardCountsTheKeyAtEveryStep() {
+    Scenario replicas = new Scenario(1, 3, 2);
+    replicas.setRoundTripsMillis(12, 70, 62);
+    KeySpace keys = new KeySpace(replicas.longKeys, replicas.keySuffix);
+    int keyIndex =
+        IntStream.range(0, replicas.keyCount)
+            .filter(index -> keys.getSlot(index) < Slots.SLOT_COUNT / 2)
+            .findFirst()
+            .orElseThrow();
+    BitSet slots = new BitSet();
+    slots.set(keys.getSlot(keyIndex));
+    replicas.moves.add(new ScheduledMove(3 * SECOND, new SlotMove(1, 0, 1, slots)));
+    try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
+      servers.cluster.setTopologyListener(() -> publishTopology(servers));
+      servers.runUntilMillis(nowMillis);
+      RespConnection source = servers.connectTo(0, 0);
+      RespConnection destination = servers.connectTo(1, 2);
+      String key = new String(keys.getKey(keyIndex), ISO_8859_1);
+      assertThat(runCommand(servers, source, "SET", key, "value")).isEqualTo("OK");
+      List<String> countPairs = new ArrayList<>();
+
+      while (nowMillis < 6000) {
+        countPairs.add(
+            runCommand(servers, source, "DBSIZE")
+                + "+"
+                + runCommand(servers, destination, "DBSIZE"));
+      }
+
+      assertThat(countPairs.stream().distinct().toList())
+          .startsWith("1+0")
+          .contains("0+1")
+          .doesNotContain("0+0");
+    }
+  }
+
+  private static void publishTopology(ScriptedServers servers) {
+    String text = TopologyFile.formatTopology(servers.cluster.getTopology());
+    for (ServerMachine node : servers.cluster.listMachines()) {
+      RespConnection connection = servers.connectTo(node.getShardIndex(), node.getNodeIndex());
+      var _ = servers.sendCommand(connection, "MERGETOPOLOGY", text);
+    }
+  }
+
+  private String runCommand(
+      ScriptedServers servers, RespConnection connection, String... arguments) {
+    CompletableFuture<RespValue> reply = servers.sendCommand(connection, arguments);
+    long deadlineMillis = nowMillis + 2000;
+    while (!reply.isDone() && nowMillis < deadlineMillis) {
+      nowMillis += 2;
+      servers.runUntilMillis(nowMillis);
+    }
+    return reply.resultNow().toString();
+  }
+}
