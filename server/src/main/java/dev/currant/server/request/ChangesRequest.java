@@ -37,6 +37,7 @@ public final class ChangesRequest extends ShardPageRequest {
   private final int rowLimit;
   private ChangeCursor cursor;
   private boolean isExpiredLocally;
+  private boolean isExpiredAtFormerOwner;
 
   public ChangesRequest(
       ReplyQueue queue,
@@ -175,7 +176,10 @@ public final class ChangesRequest extends ShardPageRequest {
                       this::completeMovedPage,
                       () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
         },
-        (code, error) -> handleLogError(moved, span, code, error));
+        (code, error) -> {
+          isExpiredAtFormerOwner = error.getReason() == ErrorReason.CURSOR_EXPIRED;
+          handleLogError(moved, span, code, error);
+        });
   }
 
   /** Leaves time for another replica to answer if the local disk is stalled. */
@@ -225,7 +229,8 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void handleExpiry() {
     isExpiredLocally = true;
-    if (dispatcher.shard.isOnlyVoter()) {
+    // Every other member would ask the same former owner, and has the same purge bound.
+    if (dispatcher.shard.isOnlyVoter() || isExpiredAtFormerOwner) {
       completeError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED);
     } else {
       handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);

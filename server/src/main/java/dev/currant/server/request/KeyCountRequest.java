@@ -1,6 +1,8 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestCallback;
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.SlotAccess;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.Connection;
@@ -107,9 +109,16 @@ public final class KeyCountRequest extends BarrierReply {
   private BitSet listCountedSlots(LocalReplicaView replica) {
     BitSet slots = new BitSet();
     IntStream.range(0, Slots.SLOT_COUNT)
-        .filter(slot -> dispatcher.shard.ownsSlot(slot) || replica.slots().canRead(slot))
+        .filter(slot -> dispatcher.shard.ownsSlot(slot) || hasReadOwnership(replica.slots(), slot))
         .forEach(slots::set);
     return slots;
+  }
+
+  /** A destination has it from the source's commit on, even while its own copy is incomplete. */
+  private static boolean hasReadOwnership(SlotAccess slots, int slot) {
+    return slots.canRead(slot)
+        || (slots.isInHandoff(slot)
+            && slots.getMovePhase().isBetween(MovePhase.READABLE, MovePhase.OPEN));
   }
 
   private long countPage(LocalReplicaView replica, long position) throws IOException {

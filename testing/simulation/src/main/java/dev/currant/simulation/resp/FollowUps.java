@@ -14,11 +14,13 @@ import java.util.stream.Stream;
  */
 final class FollowUps {
   private static final double READ_PROBABILITY = 0.3;
-  private static final double INSTALL_READ_PROBABILITY = 0.04;
+  private static final double INSTALL_READ_PROBABILITY = 0.1;
+  private static final long MIN_INSTALL_READ_INTERVAL_NANOS = 10 * MILLISECOND;
 
   private final History history;
   private final SimulationContext context;
   private final NodeConnections connections;
+  private long nextInstallReadNanos;
 
   FollowUps(History history) {
     this.history = history;
@@ -43,7 +45,10 @@ final class FollowUps {
 
   /** Reads a row that a replica has just installed, and then reads it again in the same region. */
   void observeInstall(int keyIndex) {
-    if (hasTraffic() && context.drawBoolean(INSTALL_READ_PROBABILITY)) {
+    if (hasTraffic()
+        && context.getNowNanos() >= nextInstallReadNanos
+        && context.drawBoolean(INSTALL_READ_PROBABILITY)) {
+      nextInstallReadNanos = context.getNowNanos() + MIN_INSTALL_READ_INTERVAL_NANOS;
       context.events().scheduleAfter(0, () -> readTwiceInRegion(keyIndex));
     }
   }

@@ -4,11 +4,17 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.PurgePolicy;
+import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.scenario.TimingModel;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,5 +85,67 @@ final class RequestFaultTest {
       servers.runUntilMillis(3000);
       assertThat(laterWrite.resultNow()).hasToString("OK");
     }
+  }
+
+  /** Bug 828. */
+  @Test
+  void cursorFromBeforeAPurgeAndAMoveExpiresWithinTheDefaultDeadline() {
+    ServerScenario scenario = createMoveScenario(/* startNanos= */ 8 * SECOND);
+    scenario.replicas.setRoundTripsMillis(100, 100, 100);
+    scenario.replicas.purgePolicy = new PurgePolicy(true, SECOND);
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(2000);
+      RespConnection source = servers.connectTo(0, 0);
+      CompletableFuture<RespValue> firstPage = servers.sendCommand(source, "CHANGES", "NOW");
+      var _ = servers.sendCommand(source, "CDEL", servers.findKey(0));
+      servers.runUntilMillis(12_000);
+      assertThat(servers.cluster.getReplicas().getCompletedMoveCount()).isOne();
+
+      CompletableFuture<RespValue> nextPage =
+          servers.sendCommand(
+              servers.connectTo(1, 0),
+              "CHANGES",
+              firstPage.resultNow().getElement(0).getText(),
+              "CLOCK",
+              "1");
+      servers.runUntilMillis(13_100);
+
+      assertThat(nextPage.resultNow()).hasToString("ERR " + ErrorDetails.CURSOR_EXPIRED);
+    }
+  }
+
+  /** Bug 829. The far voter's nearest donor is frozen, so its copy is the last to be complete. */
+  @Test
+  void destinationWithAnIncompleteCopyOmitsNoReleasedSlotFromItsCount() {
+    ServerScenario scenario = createMoveScenario(/* startNanos= */ 2 * SECOND);
+    scenario.replicas.setRoundTripsMillis(12, 70, 62);
+    scenario.replicas.faults.add(new Fault(FaultKind.FREEZE, 2 * SECOND, 20 * SECOND, 2));
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(1000);
+      RespConnection farVoter = servers.connectTo(1, 2);
+      var _ = servers.sendCommand(farVoter, "SET", servers.findKey(0), "value");
+      long timeMillis = 2000;
+      while (servers.cluster.getReplicas().getCompletedMoveCount() == 0 && timeMillis < 20_000) {
+        // On an idle shard, the count would wait for a watermark and so learn of the opening.
+        var _ = servers.sendCommand(farVoter, "DBSIZE");
+        timeMillis += 5;
+        servers.runUntilMillis(timeMillis);
+      }
+
+      CompletableFuture<RespValue> count = servers.sendCommand(farVoter, "DBSIZE");
+      servers.runUntilMillis(timeMillis + 1000);
+
+      assertThat(count.resultNow())
+          .hasToString("UNAVAILABLE this node has no copy of some of its slots yet");
+    }
+  }
+
+  private static ServerScenario createMoveScenario(long startNanos) {
+    ServerScenario scenario = new ServerScenario(new Scenario(1, 3, 2));
+    scenario.layout = ServerScenario.Layout.ADDED_SHARD;
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    scenario.replicas.moves.add(new ScheduledMove(startNanos, new SlotMove(2, 0, 1, slots)));
+    return scenario;
   }
 }

@@ -29,7 +29,9 @@ final class ScriptedServers implements AutoCloseable {
             new SimulationContext(
                 events, new SplittableRandom(scenario.replicas.seed), new Trace(events, null)),
             scenario);
-    new ServerFaultInjector(cluster).scheduleFaults();
+    ServerFaultInjector faults = new ServerFaultInjector(cluster);
+    faults.scheduleFaults();
+    Operator.startOperator(cluster, faults, new CommitLog(cluster.getContext(), /* keyCount= */ 0));
   }
 
   RespConnection connectTo(int shardIndex, int nodeIndex) {
