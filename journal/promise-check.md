@@ -609,3 +609,4 @@ Each scenario ran once with seed 1, on two vCPUs that builds also used.
 
 Whether due times or the overload silenced that control of `off` is not known.
 `operations` ended without final reads: the check killed the importer's only seed after a fixed 3 s, before the importer had connected. It now waits for the importer's progress.
+Run again with only its import phase, it passed the safety checks on 490,484 reads, and missed availability and deadlines.

@@ -22,7 +22,7 @@ const client = new Redis.Cluster([{ host: "127.0.0.1", port }], {
 client.on("error", () => {});
 async function writeStock() {
   for (let index = 0; index < 10; index++) await client.set("stock", "9");
-  setTimeout(() => { process.kill(processId, "SIGSTOP"); console.log("PAUSED"); }, 25);
+  setTimeout(() => { process.kill(processId, "SIGSTOP"); console.log("PAUSED"); }, 45);
   console.log(await client.set("stock", "5").catch(String));
   client.disconnect();
 }
