@@ -28,7 +28,7 @@
         <dependency>
           <groupId>dev.currant</groupId>
           <artifactId>currant-client</artifactId>
-          <version>0.2.0</version>
+          <version>0.3.0</version>
         </dependency>
       </dependencies>
     </profile>

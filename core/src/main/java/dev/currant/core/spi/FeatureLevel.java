@@ -14,8 +14,10 @@ public final class FeatureLevel {
   /** Also the level of an empty data directory, and of one from an earlier release. */
   public static final int RELEASE_0_2 = 1;
 
+  public static final int RELEASE_0_3 = 2;
+
   /** The level of this release. */
-  public static final int NEWEST = RELEASE_0_2;
+  public static final int NEWEST = RELEASE_0_3;
 
   /** The node's disk and process. Its methods are called on any thread, and must not block. */
   public interface Store {
