@@ -29,6 +29,8 @@ public abstract sealed class CurrantException extends RuntimeException {
       case UNKNOWN -> new UnknownOutcomeException(detail);
       case BUSY -> new BusyException(detail);
       case NOAUTH, NOPERM -> new AuthenticationException(code, detail);
+      case CONFLICT -> new ConflictException(detail);
+      case WRONGTYPE -> new WrongTypeException(detail);
       case ERR -> new InvalidRequestException(detail);
     };
   }
@@ -84,6 +86,24 @@ public abstract sealed class CurrantException extends RuntimeException {
 
     AuthenticationException(ErrorCode code, String detail) {
       super(code, detail);
+    }
+  }
+
+  /** An update's minimum, maximum, version or sequence condition failed. Nothing was done. */
+  public static final class ConflictException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    ConflictException(String detail) {
+      super(ErrorCode.CONFLICT, detail);
+    }
+  }
+
+  /** The call needs a string and the key has a hash, or the reverse. Nothing was done. */
+  public static final class WrongTypeException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    WrongTypeException(String detail) {
+      super(ErrorCode.WRONGTYPE, detail);
     }
   }
 

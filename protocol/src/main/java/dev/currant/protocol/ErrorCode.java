@@ -16,6 +16,10 @@ public enum ErrorCode {
   NOPERM,
   /** The node is catching up. Only {@code PING} and {@code HEALTH} reply with this code. */
   LOADING,
+  /** An update's MIN, MAX, IFVERSION or SEQUENCE condition failed. Nothing was done. */
+  CONFLICT,
+  /** The command needs a string and the key has a hash, or the reverse. Nothing was done. */
+  WRONGTYPE,
   /** The request is malformed or unsupported. */
   ERR
 }

@@ -1,0 +1,319 @@
+package dev.currant.core.update;
+
+import static dev.currant.core.update.KeyState.NO_DEADLINE;
+import static dev.currant.core.update.KeyState.NO_SEQUENCE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.currant.core.update.UpdateReply.Status;
+import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.Limits;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates one batch of a key's updates, with Valkey's semantics. The outcome depends only on the
+ * base, the stamp and the updates. A hash is decoded at most once, and encoded by {@link
+ * #getState}. Owned by one thread.
+ */
+public final class UpdateEvaluator {
+  private static final int MAX_INTEGER_BYTES = Long.toString(Long.MIN_VALUE).length();
+
+  /** An update's reply, and the change of the row that is still to be made, if any. */
+  private record Decision(UpdateReply reply, @Nullable Runnable mutation) {}
+
+  private final long stampMillis;
+
+  /** A string, or a hash that is not decoded. Null if {@link #fields} is not. */
+  private byte @Nullable [] value;
+
+  /** The decoded hash, which is never empty. */
+  private @Nullable SortedMap<byte[], byte[]> fields;
+
+  /** The encoded size of the hash, or 0 if the key is no hash. */
+  private int hashBytes;
+
+  private long deadlineMillis;
+  private long sequence;
+  private long version;
+  private boolean changed;
+
+  /** A {@code base} whose deadline is at most {@code stamp} is deleted, at that version. */
+  public UpdateEvaluator(KeyState base, long stamp) {
+    stampMillis = TimeUnit.NANOSECONDS.toMillis(stamp);
+    value = base.value();
+    hashBytes = base.isHash() && value != null ? value.length : 0;
+    deadlineMillis = value == null ? NO_DEADLINE : base.deadlineMillis();
+    sequence = base.sequence();
+    version = base.version();
+    if (deadlineMillis != NO_DEADLINE && deadlineMillis <= stampMillis) {
+      storeString(null);
+      version = stamp;
+      changed = true;
+    }
+  }
+
+  /**
+   * Applies {@code update}. If it changes the row, the row and the reply get {@code newVersion}.
+   */
+  public UpdateReply applyUpdate(Update update, long newVersion) {
+    Decision decision = decideUpdate(update);
+    if (decision.mutation == null) {
+      return decision.reply;
+    }
+
+    decision.mutation.run();
+    version = newVersion;
+    changed = true;
+    return decision.reply.withVersion(newVersion);
+  }
+
+  /** Returns the reply of {@code update}, or null if it would change the row. Applies nothing. */
+  public @Nullable UpdateReply evaluateIfUnchanged(Update update) {
+    Decision decision = decideUpdate(update);
+    return decision.mutation == null ? decision.reply : null;
+  }
+
+  /** Returns whether the base has expired or an update has been applied. */
+  public boolean isChanged() {
+    return changed;
+  }
+
+  public KeyState getState() {
+    byte[] encoded = fields == null ? value : HashCodec.encodeFields(fields);
+    return new KeyState(encoded, isHash(), deadlineMillis, sequence, version);
+  }
+
+  /**
+   * Parses a signed 64-bit decimal without a plus sign, spaces or leading zeros, as Valkey does.
+   */
+  public static OptionalLong parseInteger(byte[] bytes) {
+    if (bytes.length > MAX_INTEGER_BYTES) {
+      return OptionalLong.empty();
+    }
+
+    String text = new String(bytes, US_ASCII);
+    try {
+      long number = Long.parseLong(text);
+      return Long.toString(number).equals(text) ? OptionalLong.of(number) : OptionalLong.empty();
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private Decision decideUpdate(Update update) {
+    if (hasWrongType(update)) {
+      return keepRow(Status.WRONG_TYPE, 0);
+    }
+
+    return switch (update) {
+      case Update.Replace replace -> decideReplace(replace);
+      case Update.Increment increment -> decideIncrement(increment);
+      case Update.Expire expire -> decideExpire(expire);
+      case Update.SetFields setFields -> decideSetFields(setFields);
+      case Update.DeleteFields deleteFields -> decideDeleteFields(deleteFields.names());
+    };
+  }
+
+  private boolean hasWrongType(Update update) {
+    boolean isString = hasValue() && !isHash();
+    return switch (update) {
+      case Update.Replace replace ->
+          isHash() && (replace.returnsValue() || replace.condition() == Update.Condition.EQUAL);
+      case Update.Increment increment -> increment.field() == null ? isHash() : isString;
+      case Update.Expire expire -> isHash() && expire.returnsValue();
+      case Update.SetFields _, Update.DeleteFields _ -> isString;
+    };
+  }
+
+  private Decision decideReplace(Update.Replace update) {
+    if (update.expectedVersion() != Update.Replace.ANY_VERSION
+        && update.expectedVersion() != version) {
+      return keepRow(Status.VERSION_MISMATCH, version);
+    } else if (update.sequence() != NO_SEQUENCE && update.sequence() <= sequence) {
+      return keepRow(Status.SEQUENCE_NOT_ABOVE, sequence);
+    }
+
+    boolean holds =
+        switch (update.condition()) {
+          case ALWAYS -> true;
+          case ABSENT -> !hasValue();
+          case PRESENT -> hasValue();
+          case EQUAL -> hasValue() && Arrays.equals(value, update.expectedValue());
+        };
+    return changeRowIf(
+        holds,
+        update,
+        () -> {
+          sequence = update.sequence();
+          storeString(update.value());
+          storeExpiry(update.expiry());
+        });
+  }
+
+  private Decision decideExpire(Update.Expire update) {
+    Expiry expiry = update.expiry();
+    boolean holds =
+        switch (expiry.kind()) {
+          case KEEP -> false;
+          case NONE -> deadlineMillis != NO_DEADLINE;
+          case RELATIVE, ABSOLUTE ->
+              hasValue() && (update.conditionMask() & ~computeTrueConditions(expiry)) == 0;
+        };
+    return changeRowIf(holds, update, () -> storeExpiry(expiry));
+  }
+
+  /** A key without a deadline counts as expiring later than any other. */
+  private int computeTrueConditions(Expiry expiry) {
+    if (deadlineMillis == NO_DEADLINE) {
+      return Update.Expire.IF_NO_DEADLINE | Update.Expire.IF_EARLIER;
+    }
+
+    long newDeadlineMillis = expiry.computeDeadlineMillis(stampMillis);
+    return Update.Expire.IF_DEADLINE
+        | (newDeadlineMillis > deadlineMillis ? Update.Expire.IF_LATER : 0)
+        | (newDeadlineMillis < deadlineMillis ? Update.Expire.IF_EARLIER : 0);
+  }
+
+  private Decision decideIncrement(Update.Increment update) {
+    byte[] field = update.field();
+    byte[] text = field == null ? value : getFields().get(field);
+    OptionalLong parsed = text == null ? OptionalLong.of(0) : parseInteger(text);
+    if (parsed.isEmpty()) {
+      return keepRow(field == null ? Status.NOT_INTEGER : Status.FIELD_NOT_INTEGER, 0);
+    }
+
+    long current = parsed.getAsLong();
+    long sum = current + update.delta();
+    if ((sum < current) != (update.delta() < 0)) {
+      return keepRow(Status.OVERFLOW, 0);
+    } else if (sum < update.minimum()) {
+      return keepRow(Status.BELOW_MINIMUM, current);
+    } else if (sum > update.maximum()) {
+      return keepRow(Status.ABOVE_MAXIMUM, current);
+    }
+
+    byte[] sumText = Long.toString(sum).getBytes(US_ASCII);
+    return field == null
+        ? changeRow(sum, () -> storeString(sumText))
+        : decideFieldWrites(Map.of(field, sumText), sum);
+  }
+
+  private Decision decideSetFields(Update.SetFields update) {
+    SortedMap<byte[], byte[]> current = getFields();
+    SortedMap<byte[], byte[]> writes = HashCodec.createFieldMap();
+    int newFieldCount = 0;
+    for (int index = 0; index < update.namesAndValues().size(); index += 2) {
+      byte[] name = update.namesAndValues().get(index);
+      boolean isNew = !current.containsKey(name) && !writes.containsKey(name);
+      newFieldCount += isNew ? 1 : 0;
+      if (isNew || !update.keepsExisting()) {
+        writes.put(name, update.namesAndValues().get(index + 1));
+      }
+    }
+    return writes.isEmpty() ? keepRow(Status.SKIPPED, 0) : decideFieldWrites(writes, newFieldCount);
+  }
+
+  @SuppressWarnings("ArrayAsKeyOfSetOrMap") // The map is only iterated.
+  private Decision decideFieldWrites(Map<byte[], byte[]> writes, long number) {
+    SortedMap<byte[], byte[]> current = getFields();
+    int addedBytes = 0;
+    for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+      byte[] previous = current.get(write.getKey());
+      addedBytes += HashCodec.measureField(write.getKey(), write.getValue());
+      addedBytes -= previous == null ? 0 : HashCodec.measureField(write.getKey(), previous);
+    }
+
+    int newHashBytes = hashBytes + addedBytes;
+    if (newHashBytes > Limits.MAX_VALUE_BYTES) {
+      return keepRow(Status.HASH_TOO_LARGE, newHashBytes);
+    }
+    return changeRow(
+        number,
+        () -> {
+          current.putAll(writes);
+          fields = current;
+          hashBytes = newHashBytes;
+        });
+  }
+
+  private Decision decideDeleteFields(List<byte[]> names) {
+    SortedMap<byte[], byte[]> current = getFields();
+    SortedMap<byte[], byte[]> deleted = HashCodec.createFieldMap();
+    for (byte[] name : names) {
+      byte[] fieldValue = current.get(name);
+      if (fieldValue != null) {
+        deleted.put(name, fieldValue);
+      }
+    }
+
+    if (deleted.isEmpty()) {
+      return keepRow(Status.SKIPPED, 0);
+    } else if (deleted.size() == current.size()) {
+      return changeRow(deleted.size(), () -> storeString(null));
+    }
+    return changeRow(
+        deleted.size(),
+        () ->
+            deleted.forEach(
+                (name, fieldValue) -> {
+                  current.remove(name);
+                  hashBytes -= HashCodec.measureField(name, fieldValue);
+                }));
+  }
+
+  private Decision keepRow(Status status, long number) {
+    return new Decision(new UpdateReply(version, status, number, null), null);
+  }
+
+  private Decision changeRow(long number, Runnable mutation) {
+    return new Decision(new UpdateReply(version, Status.APPLIED, number, null), mutation);
+  }
+
+  private Decision changeRowIf(boolean holds, Update update, Runnable mutation) {
+    Status status = holds ? Status.APPLIED : Status.SKIPPED;
+    return new Decision(
+        new UpdateReply(version, status, holds ? 1 : 0, update.returnsValue() ? value : null),
+        holds ? mutation : null);
+  }
+
+  private boolean hasValue() {
+    return value != null || fields != null;
+  }
+
+  private boolean isHash() {
+    return hashBytes > 0;
+  }
+
+  /** Returns the fields of the hash, or a new, empty map if the key is missing. */
+  private SortedMap<byte[], byte[]> getFields() {
+    if (value != null) {
+      fields = HashCodec.decodeFields(value);
+      value = null;
+    }
+    return fields == null ? HashCodec.createFieldMap() : fields;
+  }
+
+  /** Keeps the deadline, unless {@code newValue} is null, which deletes the key. */
+  private void storeString(byte @Nullable [] newValue) {
+    value = newValue;
+    fields = null;
+    hashBytes = 0;
+    deadlineMillis = newValue == null ? NO_DEADLINE : deadlineMillis;
+  }
+
+  private void storeExpiry(Expiry expiry) {
+    if (expiry.kind() == Expiry.Kind.NONE) {
+      deadlineMillis = NO_DEADLINE;
+    } else if (expiry.setsDeadline() && hasValue()) {
+      deadlineMillis = expiry.computeDeadlineMillis(stampMillis);
+      if (deadlineMillis <= stampMillis) {
+        storeString(null);
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.currant.core.update;
+
+import static dev.currant.core.update.KeyState.NO_DEADLINE;
+import static dev.currant.core.update.KeyState.NO_SEQUENCE;
+import static dev.currant.core.update.Update.Replace.ANY_VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.currant.core.update.Update.Condition;
+import dev.currant.core.update.UpdateReply.Status;
+import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Covers what Valkey lacks. The server's {@code ValkeyComparisonTest} covers the rest. */
+class UpdateEvaluatorTest {
+  private static final long STAMP_MILLIS = 1_800_000_000_000L;
+  private static final long STAMP = STAMP_MILLIS * 1_000_000;
+  private static final long BASE_VERSION = 8;
+
+  @Test
+  void minimumStopsDecrementsAtZero() {
+    UpdateEvaluator evaluator = createEvaluator("2", NO_DEADLINE, NO_SEQUENCE);
+    Update decrement = new Update.Increment(null, -1, 0, 5);
+
+    assertThat(evaluator.evaluateIfUnchanged(decrement)).isNull();
+    assertThat(evaluator.isChanged()).isFalse();
+    assertThat(evaluator.applyUpdate(decrement, 16))
+        .isEqualTo(new UpdateReply(16, Status.APPLIED, 1, null));
+    assertThat(evaluator.applyUpdate(decrement, 24).number()).isZero();
+    assertThat(evaluator.applyUpdate(decrement, 32))
+        .isEqualTo(new UpdateReply(24, Status.BELOW_MINIMUM, 0, null));
+    assertThat(evaluator.applyUpdate(new Update.Increment(null, 6, 0, 5), 40).status())
+        .isEqualTo(Status.ABOVE_MAXIMUM);
+    assertThat(evaluator.getState().value()).isEqualTo(encodeText("0"));
+  }
+
+  @Test
+  void onlyTheFirstOfTwoWritesWithOneExpectedVersionApplies() {
+    UpdateEvaluator evaluator = createEvaluator("old", NO_DEADLINE, NO_SEQUENCE);
+    Update update = createReplace("new", BASE_VERSION, NO_SEQUENCE);
+
+    assertThat(evaluator.applyUpdate(update, 16).status()).isEqualTo(Status.APPLIED);
+    assertThat(evaluator.applyUpdate(update, 24).status()).isEqualTo(Status.VERSION_MISMATCH);
+  }
+
+  @Test
+  void expiredBaseKeepsOnlyItsSequenceNumber() {
+    UpdateEvaluator evaluator = createEvaluator("7", STAMP_MILLIS, 5);
+
+    assertThat(evaluator.isChanged()).isTrue();
+    assertThat(evaluator.getState()).isEqualTo(new KeyState(null, false, NO_DEADLINE, 5, STAMP));
+    assertThat(createEvaluator("7", STAMP_MILLIS + 1, 5).isChanged()).isFalse();
+  }
+
+  @Test
+  void onlyReplacementWithoutSequenceClearsTheSequenceNumber() {
+    UpdateEvaluator evaluator = createEvaluator("1", NO_DEADLINE, NO_SEQUENCE);
+
+    assertThat(evaluator.applyUpdate(createReplace(null, ANY_VERSION, 0), 16).isApplied()).isTrue();
+    evaluator.applyUpdate(new Update.Increment(null, 1), 24);
+    evaluator.applyUpdate(new Update.Expire(new Expiry(Expiry.Kind.RELATIVE, 0), 0, false), 32);
+    assertThat(evaluator.applyUpdate(createReplace("late", ANY_VERSION, 0), 40).status())
+        .isEqualTo(Status.SEQUENCE_NOT_ABOVE);
+
+    evaluator.applyUpdate(createReplace("plain", ANY_VERSION, NO_SEQUENCE), 48);
+    assertThat(evaluator.getState().sequence()).isEqualTo(NO_SEQUENCE);
+  }
+
+  @Test
+  void hashGrowsExactlyToTheValueLimit() {
+    UpdateEvaluator evaluator = createEvaluator(null, NO_DEADLINE, NO_SEQUENCE);
+    evaluator.applyUpdate(createFieldWrite("a", Limits.MAX_VALUE_BYTES - 137), 16);
+    evaluator.applyUpdate(createFieldWrite("c", 1), 24);
+    evaluator.applyUpdate(createFieldWrite("b", 1), 32);
+    evaluator.applyUpdate(new Update.DeleteFields(List.of(encodeText("c"))), 40);
+
+    assertThat(evaluator.applyUpdate(createFieldWrite("b", 128), 48).isApplied()).isTrue();
+    assertThat(evaluator.applyUpdate(createFieldWrite("b", 129), 56))
+        .isEqualTo(new UpdateReply(48, Status.HASH_TOO_LARGE, Limits.MAX_VALUE_BYTES + 1, null));
+    byte[] encoded = evaluator.getState().value();
+    assertThat(encoded).hasSize(Limits.MAX_VALUE_BYTES);
+    assertThat(HashCodec.decodeFields(encoded).get(encodeText("b"))).hasSize(128);
+  }
+
+  @Test
+  void codecRestoresEveryUpdateAndRejectsEveryTruncation() {
+    Expiry expiry = new Expiry(Expiry.Kind.ABSOLUTE, 9);
+    List<Update> updates =
+        List.of(
+            new Update.Replace(
+                encodeText(""), Condition.EQUAL, encodeText("x"), true, expiry, 3, 4),
+            createReplace(null, ANY_VERSION, NO_SEQUENCE),
+            new Update.Increment(encodeText("stock"), -1, 0, 7),
+            new Update.Expire(expiry, Update.Expire.IF_EARLIER, true),
+            createFieldWrite("a", 3),
+            new Update.DeleteFields(List.of(encodeText("a"), encodeText("b"))));
+    byte[] encoded = UpdateCodec.encodeUpdates(updates);
+
+    ByteBuffer buffer = ByteBuffer.wrap(encoded);
+    assertThat(UpdateCodec.decodeUpdates(buffer)).usingRecursiveComparison().isEqualTo(updates);
+    assertThat(buffer.hasRemaining()).isFalse();
+    for (int length = 0; length < encoded.length; length++) {
+      ByteBuffer truncated = ByteBuffer.wrap(encoded, 0, length);
+      assertThatIllegalArgumentException().isThrownBy(() -> UpdateCodec.decodeUpdates(truncated));
+    }
+  }
+
+  @Test
+  void codecEncodesSharedReplyValueOnce() {
+    List<UpdateReply> replies =
+        Collections.nCopies(10, new UpdateReply(8, Status.SKIPPED, -3, new byte[1000]));
+    byte[] encoded = UpdateCodec.encodeReplies(replies);
+
+    assertThat(encoded.length).isLessThan(2000);
+    assertThat(UpdateCodec.decodeReplies(ByteBuffer.wrap(encoded)))
+        .usingRecursiveComparison()
+        .isEqualTo(replies);
+  }
+
+  private static UpdateEvaluator createEvaluator(String value, long deadlineMillis, long sequence) {
+    return new UpdateEvaluator(
+        new KeyState(encodeText(value), false, deadlineMillis, sequence, BASE_VERSION), STAMP);
+  }
+
+  private static Update createReplace(String value, long expectedVersion, long sequence) {
+    return new Update.Replace(
+        encodeText(value), Condition.ALWAYS, null, false, Expiry.NONE, expectedVersion, sequence);
+  }
+
+  private static Update createFieldWrite(String name, int valueLength) {
+    return new Update.SetFields(List.of(encodeText(name), new byte[valueLength]), false);
+  }
+
+  private static byte[] encodeText(String text) {
+    return text == null ? null : text.getBytes(UTF_8);
+  }
+}
