@@ -1,6 +1,7 @@
 package dev.currant.core.api;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public final class RequestOptions {
    * acknowledged yet, but another copy may already have returned them.
    */
   public boolean awaitsOwnWrites;
+
+  /** Whether a read returns the stored row even after its deadline, as a sequencer needs. */
+  public boolean includesExpiredRows;
 
   /**
    * Whether the client passes no token, so that its next read may be at any copy. The read then
@@ -44,6 +48,12 @@ public final class RequestOptions {
 
   /** Whether the write gets a version below that of every write without this option. */
   public boolean backfill;
+
+  /** What a single write stores besides its value. A batch has attributes for each row. */
+  public RowAttributes attributes = RowAttributes.NONE;
+
+  /** If positive, a single write's deadline is its stamp plus this time. */
+  public long ttlMillis;
 
   /** The time limit, from the moment at which the replica is handed the request. */
   public long timeoutNanos = 1_000_000_000;
@@ -102,6 +112,9 @@ public final class RequestOptions {
     copy.awaitsSettledEntries = awaitsSettledEntries;
     copy.bulk = bulk;
     copy.backfill = backfill;
+    copy.attributes = attributes;
+    copy.ttlMillis = ttlMillis;
+    copy.includesExpiredRows = includesExpiredRows;
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
     copy.seenClock = seenClock;

@@ -170,7 +170,7 @@ public final class RecentVersions {
   /** Makes {@code history} complete from {@link #cachedRow} on, which {@code row} may replace. */
   private void restartHistory(KeyHistory history, Entry row, boolean isCached, long nowNanos) {
     if (isCached && cachedRow.version > history.getHighestVersion()) {
-      Entry visibleRow = row.replaceValue(cachedRow.copyValue(), cachedRow.version);
+      Entry visibleRow = cachedRow.toEntry(row.getKey());
       sizeBytes -= history.getBaseBytes();
       history.raiseBase(describeUnlistedRow(history, visibleRow));
       sizeBytes += history.getBaseBytes();

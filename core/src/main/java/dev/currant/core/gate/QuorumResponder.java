@@ -77,7 +77,7 @@ public final class QuorumResponder {
 
   private static EntryRecord describeRow(byte[] key, Row row, long knownVersion) {
     boolean needsEntry = row.version > knownVersion && row.valueLength <= MAX_RECORD_BYTES;
-    Entry entry = needsEntry ? new Entry(key, row.copyValue(), row.version) : null;
+    Entry entry = needsEntry ? row.toEntry(key) : null;
     return new EntryRecord(row.version, false, true, Times.DISTANT_FUTURE, entry);
   }
 }

@@ -207,7 +207,7 @@ public final class Replicator {
   public void acceptRepairedRows(List<Entry> rows, long donorVisibleThrough, Runnable onAccepted) {
     boolean donorCurrent = donorVisibleThrough >= local.purgeBound.getState().readerClock();
     for (Entry row : rows) {
-      if (!isPurged(row) || (donorCurrent && row.getValue() != null)) {
+      if (!isPurged(row) || (donorCurrent && !row.isPurgeable())) {
         installer.repairIfMoved(row);
         acceptCommittedRow(row);
       }

@@ -5,11 +5,13 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,8 @@ final class WriteRequest {
   final int sizeBytes;
   final boolean bulk;
   private final boolean backfill;
+  private final RowAttributes attributes;
+  private final long ttlMillis;
   final long submitNanos;
   final long deadlineNanos;
   final long afterClock;
@@ -70,6 +74,8 @@ final class WriteRequest {
     this.rowCount = content instanceof Batch batch ? batch.rows.getRowCount() : 1;
     this.bulk = options.bulk || content instanceof Batch;
     this.backfill = options.backfill;
+    this.attributes = options.attributes;
+    this.ttlMillis = options.ttlMillis;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.afterClock = options.afterClock;
@@ -95,9 +101,16 @@ final class WriteRequest {
     Content rows = Objects.requireNonNull(content, "the content was released");
     content = null;
     return switch (rows) {
-      case SingleRow row -> new Entry(row.key, row.value, version);
+      case SingleRow row -> new Entry(row.key, row.value, version, computeAttributes(stamp));
       case Batch batch -> new EntryBatch(batch.rows, stagingId, version);
     };
+  }
+
+  private RowAttributes computeAttributes(long stamp) {
+    long stampMillis = TimeUnit.NANOSECONDS.toMillis(stamp);
+    return ttlMillis > 0
+        ? attributes.withDeadline(stampMillis + Math.min(ttlMillis, Long.MAX_VALUE - stampMillis))
+        : attributes;
   }
 
   int getMemoryBytes() {

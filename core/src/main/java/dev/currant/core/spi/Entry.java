@@ -20,13 +20,19 @@ public final class Entry implements Payload {
   private final byte @Nullable [] value;
   private final long version;
   private final int slot;
+  private final RowAttributes attributes;
 
   /** A null {@code value} makes a tombstone. */
   public Entry(byte[] key, byte @Nullable [] value, long version) {
-    this(key, value, version, Slots.computeSlot(key));
+    this(key, value, version, RowAttributes.NONE);
   }
 
-  Entry(byte[] key, byte @Nullable [] value, long version, int slot) {
+  public Entry(byte[] key, byte @Nullable [] value, long version, RowAttributes attributes) {
+    this(key, value, version, attributes, Slots.computeSlot(key));
+  }
+
+  Entry(byte[] key, byte @Nullable [] value, long version, RowAttributes attributes, int slot) {
+    this.attributes = attributes;
     this.key = key;
     this.value = value;
     this.version = version;
@@ -43,9 +49,22 @@ public final class Entry implements Payload {
     return key.length == CONTROL_KEY_BYTES;
   }
 
-  /** Returns another version of the same key. */
-  public Entry replaceValue(byte @Nullable [] newValue, long newVersion) {
-    return new Entry(key, newValue, newVersion, slot);
+  /** Returns the same row with another version. */
+  public Entry withVersion(long newVersion) {
+    return new Entry(key, value, newVersion, attributes, slot);
+  }
+
+  public RowAttributes getAttributes() {
+    return attributes;
+  }
+
+  public boolean isResult() {
+    return attributes.isResult();
+  }
+
+  /** Returns whether this is a tombstone that a purge removes: one without a sequence number. */
+  public boolean isPurgeable() {
+    return value == null && !attributes.hasSequence();
   }
 
   public byte[] getKey() {
@@ -92,6 +111,6 @@ public final class Entry implements Payload {
 
   @Override
   public int getSizeBytes() {
-    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    return OVERHEAD_BYTES + key.length + RowBody.computeSize(this);
   }
 }

@@ -31,6 +31,70 @@ public class Row {
   /** Set by the reader. Disk reads with different ids take turns. */
   public long clientId;
 
+  /** The flags of {@link RowHeader}. The next two fields are valid only with their flags. */
+  private int headerFlags;
+
+  private long deadlineMillis;
+  private long sequence;
+
+  /** A store sets the attributes before it calls {@link #reserveValue}. */
+  public final void setAttributes(RowAttributes attributes) {
+    setAttributes(
+        RowHeader.computeFlags(attributes), attributes.deadlineMillis(), attributes.sequence());
+  }
+
+  /** As the other overload, from the flags and fields of a {@link RowHeader}. */
+  public final void setAttributes(int flags, long newDeadlineMillis, long newSequence) {
+    headerFlags = flags;
+    deadlineMillis = newDeadlineMillis;
+    sequence = newSequence;
+  }
+
+  public final void clearAttributes() {
+    headerFlags = 0;
+  }
+
+  /** Allocates unless the row is plain. */
+  public final RowAttributes getAttributes() {
+    return isPlain()
+        ? RowAttributes.NONE
+        : new RowAttributes(
+            isResult(), isHash(), getDeadlineMillis(), isDeadlineFinal(), getSequence());
+  }
+
+  public final boolean isPlain() {
+    return headerFlags == 0;
+  }
+
+  public final boolean isResult() {
+    return (headerFlags & RowHeader.RESULT) != 0;
+  }
+
+  public final boolean isHash() {
+    return (headerFlags & RowHeader.HASH) != 0;
+  }
+
+  public final boolean hasDeadline() {
+    return (headerFlags & RowHeader.HAS_DEADLINE) != 0;
+  }
+
+  public final boolean isDeadlineFinal() {
+    return (headerFlags & RowHeader.FINAL_DEADLINE) != 0;
+  }
+
+  public final long getDeadlineMillis() {
+    return hasDeadline() ? deadlineMillis : RowAttributes.NO_DEADLINE;
+  }
+
+  /** See {@link RowAttributes#getDeadlineClock}. */
+  public final long getDeadlineClock() {
+    return RowAttributes.convertToClock(getDeadlineMillis());
+  }
+
+  public final long getSequence() {
+    return (headerFlags & RowHeader.HAS_SEQUENCE) == 0 ? RowAttributes.NO_SEQUENCE : sequence;
+  }
+
   /** Returns true if the value exceeds {@link #maxValueBytes}, so only its length is known. */
   public final boolean isValueOmitted() {
     return valueLength > maxValueBytes;
@@ -53,9 +117,10 @@ public class Row {
     return valueBuffer;
   }
 
-  /** Takes the version and the value of {@code entry}, as if read from the disk. */
+  /** Takes the version, attributes and value of {@code entry}, as if read from the disk. */
   public final void copyFrom(Entry entry) {
     version = entry.getVersion();
+    setAttributes(entry.getAttributes());
     writeHistory = 0;
     readMark = 0;
     cacheHandle = NOT_CACHED;
@@ -64,6 +129,11 @@ public class Row {
     if (value != null && !isValueOmitted()) {
       System.arraycopy(value, 0, reserveValue(value.length), getValueOffset(), value.length);
     }
+  }
+
+  /** Returns a copy. The value must not be omitted. */
+  public final Entry toEntry(byte[] key) {
+    return new Entry(key, copyValue(), version, getAttributes());
   }
 
   public byte @Nullable [] copyValue() {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBatch {
   /** The value length of a delete. */
-  public static final int TOMBSTONE_LENGTH = -1;
+  public static final int TOMBSTONE_LENGTH = Row.NO_VALUE;
 
-  /** The key length and the value length, which the key and the value follow. */
+  /** The key length and the {@link RowBody} descriptor, which the key and the body follow. */
   public static final int ROW_HEADER_BYTES = Character.BYTES + Integer.BYTES;
 
   /** A replica installs a batch in one step, during which it sends no watermark. */
@@ -41,9 +41,15 @@ public final class RowBatch {
 
   /** A null {@code value} deletes the key. Returns false if the batch is full. */
   public boolean tryAddRow(byte[] key, byte @Nullable [] value, int slot) {
+    return tryAddRow(key, value, RowAttributes.NONE, slot);
+  }
+
+  /** As the other overload. No row of a batch may be a result. */
+  public boolean tryAddRow(
+      byte[] key, byte @Nullable [] value, RowAttributes attributes, int slot) {
     return value == null
-        ? tryAddRow(key, 0, key.length, key, 0, TOMBSTONE_LENGTH, slot)
-        : tryAddRow(key, 0, key.length, value, 0, value.length, slot);
+        ? tryAddRow(key, 0, key.length, key, 0, TOMBSTONE_LENGTH, attributes, slot)
+        : tryAddRow(key, 0, key.length, value, 0, value.length, attributes, slot);
   }
 
   /** Returns false if the batch is full. */
@@ -54,8 +60,10 @@ public final class RowBatch {
       byte[] valueBuffer,
       int valueOffset,
       int valueLength,
+      RowAttributes attributes,
       int slot) {
-    int endOffset = buffer.position() + ROW_HEADER_BYTES + keyLength + Math.max(0, valueLength);
+    int descriptor = RowBody.computeDescriptor(valueLength, attributes);
+    int endOffset = buffer.position() + ROW_HEADER_BYTES + keyLength + RowBody.getSize(descriptor);
     if (rowCount == MAX_ROW_COUNT || (rowCount > 0 && endOffset > MAX_BYTES)) {
       return false;
     }
@@ -65,7 +73,10 @@ public final class RowBatch {
     }
     rowOffsets[rowCount] = buffer.position();
     slots[rowCount++] = (char) slot;
-    buffer.putChar((char) keyLength).putInt(valueLength).put(keyBuffer, keyOffset, keyLength);
+    buffer.putChar((char) keyLength).putInt(descriptor).put(keyBuffer, keyOffset, keyLength);
+    if (RowBody.hasHeader(descriptor)) {
+      RowHeader.writeHeader(attributes, valueLength == TOMBSTONE_LENGTH, buffer);
+    }
     buffer.put(valueBuffer, valueOffset, Math.max(0, valueLength));
     return true;
   }
@@ -83,7 +94,7 @@ public final class RowBatch {
     return bytes;
   }
 
-  /** The value directly follows the key. */
+  /** The body directly follows the key. */
   public int getKeyOffset(int rowIndex) {
     return rowOffsets[rowIndex] + ROW_HEADER_BYTES;
   }
@@ -92,11 +103,11 @@ public final class RowBatch {
     return buffer.getChar(rowOffsets[rowIndex]);
   }
 
-  public int getValueLength(int rowIndex) {
+  public int getBodyDescriptor(int rowIndex) {
     return buffer.getInt(rowOffsets[rowIndex] + Character.BYTES);
   }
 
-  /** Returns the size of all keys and values. */
+  /** Returns the size of all keys and bodies. */
   public int getDataBytes() {
     return buffer.position() - ROW_HEADER_BYTES * rowCount;
   }
@@ -112,15 +123,14 @@ public final class RowBatch {
 
   /** Returns a copy of one row. */
   public Entry createEntry(int rowIndex, long version) {
-    int valueOffset = getKeyOffset(rowIndex) + getKeyLength(rowIndex);
-    int valueLength = getValueLength(rowIndex);
-    return new Entry(
-        Arrays.copyOfRange(bytes, getKeyOffset(rowIndex), valueOffset),
-        valueLength == TOMBSTONE_LENGTH
-            ? null
-            : Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength),
+    int bodyOffset = getKeyOffset(rowIndex) + getKeyLength(rowIndex);
+    int descriptor = getBodyDescriptor(rowIndex);
+    return RowBody.readEntry(
+        Arrays.copyOfRange(bytes, getKeyOffset(rowIndex), bodyOffset),
+        slots[rowIndex],
         version,
-        slots[rowIndex]);
+        descriptor,
+        ByteBuffer.wrap(bytes, bodyOffset, RowBody.getSize(descriptor)));
   }
 
   public void encodeTo(ByteBuffer target) {
@@ -152,15 +162,19 @@ public final class RowBatch {
     }
     rowOffsets[rowCount] = buffer.position();
     int keyLength = buffer.getChar();
-    int valueLength = buffer.getInt();
+    int descriptor = buffer.getInt();
     if (keyLength > Limits.MAX_KEY_BYTES
-        || valueLength < TOMBSTONE_LENGTH
-        || valueLength > Limits.MAX_VALUE_BYTES
-        || keyLength + Math.max(0, valueLength) > buffer.remaining()) {
+        || !RowBody.isValidDescriptor(descriptor)
+        || keyLength + RowBody.getSize(descriptor) > buffer.remaining()) {
       throw new IllegalArgumentException(
-          "a row has invalid key length " + keyLength + " or value length " + valueLength);
+          "a row has invalid key length " + keyLength + " or descriptor " + descriptor);
     }
     slots[rowCount++] = (char) Slots.computeSlot(bytes, buffer.position(), keyLength);
-    buffer.position(buffer.position() + keyLength + Math.max(0, valueLength));
+    buffer.position(buffer.position() + keyLength);
+    int endOffset = buffer.position() + RowBody.getSize(descriptor);
+    if (RowBody.hasHeader(descriptor)) {
+      RowHeader.readFields(Byte.toUnsignedInt(buffer.get()), RowBody.getSize(descriptor), buffer);
+    }
+    buffer.position(endOffset);
   }
 }

@@ -71,9 +71,7 @@ public interface RowStore {
    * rows with a delay thereby returns the row that a recent installation replaced.
    */
   default void loadWrittenRow(byte[] key, long clientId, Consumer<@Nullable Entry> callback) {
-    loadRow(
-        key,
-        row -> callback.accept(row == null ? null : new Entry(key, row.copyValue(), row.version)));
+    loadRow(key, row -> callback.accept(row == null ? null : row.toEntry(key)));
   }
 
   /**

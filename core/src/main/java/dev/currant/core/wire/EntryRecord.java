@@ -4,6 +4,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.spi.RowBody;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
@@ -30,12 +31,12 @@ public record EntryRecord(
     @Nullable DueBounds dueBounds,
     @Nullable Payload payload)
     implements StreamRecord {
-  public static final int MAX_ENCODED_BYTES = 56 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_ENCODED_BYTES = 56 + Limits.MAX_KEY_BYTES + RowBody.MAX_BYTES;
 
   private static final int VOTED = 1;
   private static final int COMMITTED = 2;
   private static final int HAS_KEY = 4;
-  private static final int HAS_VALUE = 8;
+  private static final int HAS_BODY = 8;
   private static final int HAS_BATCH = 16;
   private static final int HAS_FIRM_TIME = 32;
   private static final int HAS_DUE_BOUNDS = 128;
@@ -107,9 +108,10 @@ public record EntryRecord(
     if (payload instanceof EntryBatch batch) {
       bytes += Long.BYTES + batch.getRows().getEncodedBytes();
     } else if (payload instanceof Entry entry) {
-      byte[] value = entry.getValue();
+      int descriptor = RowBody.computeDescriptor(entry);
       bytes += Integer.BYTES + entry.getKey().length;
-      bytes += value == null ? 0 : Integer.BYTES + value.length;
+      bytes +=
+          descriptor == RowBody.PLAIN_TOMBSTONE ? 0 : Integer.BYTES + RowBody.getSize(descriptor);
     }
     return bytes;
   }
@@ -117,9 +119,10 @@ public record EntryRecord(
   @Override
   public void encodeTo(ByteBuffer buffer) {
     Entry entry = payload instanceof Entry single ? single : null;
-    byte[] value = entry == null ? null : entry.getValue();
+    int descriptor = entry == null ? RowBody.PLAIN_TOMBSTONE : RowBody.computeDescriptor(entry);
+    boolean hasBody = descriptor != RowBody.PLAIN_TOMBSTONE;
     int flags = (voted ? VOTED : 0) | (committed ? COMMITTED : 0);
-    flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
+    flags |= (entry == null ? 0 : HAS_KEY) | (hasBody ? HAS_BODY : 0);
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     flags |= hasFirmTime() ? HAS_FIRM_TIME : 0;
     flags |= dueBounds == null ? 0 : HAS_DUE_BOUNDS;
@@ -135,9 +138,9 @@ public record EntryRecord(
     }
     if (entry != null) {
       buffer.putInt(entry.getKey().length).put(entry.getKey());
-    }
-    if (value != null) {
-      buffer.putInt(value.length).put(value);
+      if (hasBody) {
+        RowBody.writeBody(entry, buffer.putInt(descriptor));
+      }
     }
   }
 
@@ -154,7 +157,8 @@ public record EntryRecord(
       payload = new EntryBatch(RowBatch.decodeFrom(buffer), stagingId, version);
     } else if ((flags & HAS_KEY) != 0) {
       byte[] key = decodeBytes(buffer);
-      payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
+      int descriptor = (flags & HAS_BODY) == 0 ? RowBody.PLAIN_TOMBSTONE : buffer.getInt();
+      payload = RowBody.readEntry(key, version, descriptor, buffer);
     }
     return new EntryRecord(
         version,

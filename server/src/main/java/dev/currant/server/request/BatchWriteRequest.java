@@ -5,6 +5,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
@@ -49,7 +50,14 @@ public final class BatchWriteRequest extends KeyRequest {
       int valueOffset = hasValues ? arguments.getOffset(index + 1) : 0;
       int valueLength = hasValues ? arguments.getLength(index + 1) : RowBatch.TOMBSTONE_LENGTH;
       while (!batch.rows.tryAddRow(
-          buffer, keyOffset, keyLength, buffer, valueOffset, valueLength, slot)) {
+          buffer,
+          keyOffset,
+          keyLength,
+          buffer,
+          valueOffset,
+          valueLength,
+          RowAttributes.NONE,
+          slot)) {
         batch = addBatch(arguments, index, endIndex, step);
       }
     }

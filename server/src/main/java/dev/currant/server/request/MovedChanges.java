@@ -109,9 +109,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
   }
 
   static Entry applyPurgeBound(Entry row, long bound) {
-    return row.getValue() == null && row.getVersion() < bound
-        ? new Entry(row.getKey(), null, bound)
-        : row;
+    return row.getValue() == null && row.getVersion() < bound ? row.withVersion(bound) : row;
   }
 
   /** Returns the clock from which the log continues after a scan. Call it before reading rows. */

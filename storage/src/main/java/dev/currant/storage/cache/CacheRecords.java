@@ -6,16 +6,20 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowBody;
+import dev.currant.core.spi.RowHeader;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The layout of cached rows in one partition's memory. A record is a 32-byte header, the key and
- * the value, padded to 8 bytes. Its stamp is a sequence lock: odd while the record is rewritten.
- * Methods that write require the partition's lock, except {@link #writeReadMark}.
+ * the {@link RowBody}, padded to 8 bytes. Its stamp is a sequence lock: odd while the record is
+ * rewritten. Methods that write require the partition's lock, except {@link #writeReadMark}.
  */
 final class CacheRecords {
   static final int HEADER_BYTES = 32;
@@ -35,6 +39,12 @@ final class CacheRecords {
   private static final int KEY_LENGTH_BITS = 11;
   private static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
   private static final int SLOT_BITS = 14;
+
+  /** In the version field, whose sign bit no version uses: the body has a {@link RowHeader}. */
+  private static final long HAS_ROW_HEADER = Long.MIN_VALUE;
+
+  private static final ValueLayout.OfLong ROW_HEADER_FIELD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final VarHandle MEMORY_WORD = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -46,12 +56,11 @@ final class CacheRecords {
   }
 
   static int computeSize(Entry entry) {
-    byte[] value = entry.getValue();
-    return (HEADER_BYTES + entry.getKey().length + (value == null ? 0 : value.length) + 7) & ~7;
+    return (HEADER_BYTES + entry.getKey().length + RowBody.computeSize(entry) + 7) & ~7;
   }
 
   long getVersion(long record) {
-    return memory.get(JAVA_LONG, record + VERSION_OFFSET);
+    return memory.get(JAVA_LONG, record + VERSION_OFFSET) & ~HAS_ROW_HEADER;
   }
 
   long getHistory(long record) {
@@ -101,14 +110,21 @@ final class CacheRecords {
   int copyRow(long record, Row row) {
     long stampAndMark = (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
     row.readMark = (int) (stampAndMark >>> 32);
-    row.version = getVersion(record);
+    long versionField = memory.get(JAVA_LONG, record + VERSION_OFFSET);
+    row.version = versionField & ~HAS_ROW_HEADER;
     row.writeHistory = getHistory(record);
     int lengths = memory.get(JAVA_INT, record + LENGTHS_OFFSET);
     int valueLength = (lengths >>> KEY_LENGTH_BITS) - 1;
+    long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
+    if ((versionField & HAS_ROW_HEADER) == 0) {
+      row.clearAttributes();
+    } else {
+      valueStart += copyAttributes(valueStart, row);
+    }
     if (valueLength == Row.NO_VALUE || valueLength > row.maxValueBytes) {
       row.valueLength = valueLength;
     } else {
-      long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
+
       byte[] target = row.reserveValue(valueLength);
       MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
     }
@@ -116,6 +132,16 @@ final class CacheRecords {
     int stamp = (int) stampAndMark;
     int finalStamp = (int) (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
     return stamp == finalStamp && (stamp & 1) == 0 ? stamp : 0;
+  }
+
+  /** Returns the size of the {@link RowHeader} at {@code start}, which may be torn. */
+  private int copyAttributes(long start, Row row) {
+    int flags = memory.get(JAVA_BYTE, start);
+    row.setAttributes(
+        flags,
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)));
+    return RowHeader.computeSize(flags);
   }
 
   /** Writes a record that no index entry refers to yet. */
@@ -155,11 +181,19 @@ final class CacheRecords {
     int keyLength = entry.getKey().length;
     byte[] value = entry.getValue();
     int encodedLength = value == null ? 0 : value.length + 1;
-    memory.set(JAVA_LONG, record + VERSION_OFFSET, entry.getVersion());
+    boolean isPlain = entry.getAttributes().isPlain();
+    memory.set(
+        JAVA_LONG, record + VERSION_OFFSET, entry.getVersion() | (isPlain ? 0 : HAS_ROW_HEADER));
     memory.set(JAVA_LONG, record + HISTORY_OFFSET, history);
     memory.set(JAVA_INT, record + LENGTHS_OFFSET, encodedLength << KEY_LENGTH_BITS | keyLength);
+    long valueStart = record + HEADER_BYTES + keyLength;
+    if (!isPlain) {
+      ByteBuffer header = ByteBuffer.allocate(RowHeader.MAX_BYTES);
+      RowHeader.writeHeader(entry.getAttributes(), value == null, header);
+      MemorySegment.copy(header.array(), 0, memory, JAVA_BYTE, valueStart, header.position());
+      valueStart += header.position();
+    }
     if (value != null) {
-      long valueStart = record + HEADER_BYTES + keyLength;
       MemorySegment.copy(value, 0, memory, JAVA_BYTE, valueStart, value.length);
     }
   }

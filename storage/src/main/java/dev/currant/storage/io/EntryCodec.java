@@ -4,15 +4,14 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
-import dev.currant.protocol.Limits;
+import dev.currant.core.spi.RowBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An entry in the log and on the wire: key length, value length or -1, version, key, value. */
+/** An entry in the log and on the wire: key length, descriptor, version, key, {@link RowBody}. */
 public final class EntryCodec {
   private static final int HEADER_BYTES = Short.BYTES + Integer.BYTES + Long.BYTES;
-  private static final int TOMBSTONE_LENGTH = RowBatch.TOMBSTONE_LENGTH;
 
   private EntryCodec() {}
 
@@ -21,8 +20,7 @@ public final class EntryCodec {
     for (Payload payload : payloads) {
       int dataBytes =
           switch (payload) {
-            case Entry entry ->
-                entry.getKey().length + (entry.getValue() == null ? 0 : entry.getValue().length);
+            case Entry entry -> entry.getKey().length + RowBody.computeSize(entry);
             case EntryBatch batch -> batch.getRows().getDataBytes();
           };
       sizeBytes = Math.addExact(sizeBytes, HEADER_BYTES * payload.getEntryCount() + dataBytes);
@@ -44,27 +42,26 @@ public final class EntryCodec {
     RowBatch rows = batch.getRows();
     for (int index = 0; index < rows.getRowCount(); index++) {
       int keyLength = rows.getKeyLength(index);
-      int valueLength = rows.getValueLength(index);
-      target.putShort((short) keyLength).putInt(valueLength);
+      int descriptor = rows.getBodyDescriptor(index);
+      target.putShort((short) keyLength).putInt(descriptor);
       target.putLong(EntryBatch.computeRowVersion(batch.getVersion(), index));
-      target.put(rows.getBytes(), rows.getKeyOffset(index), keyLength + Math.max(0, valueLength));
+      target.put(
+          rows.getBytes(), rows.getKeyOffset(index), keyLength + RowBody.getSize(descriptor));
     }
   }
 
   public static void writeEntry(Entry entry, ByteBuffer target) {
-    byte[] value = entry.getValue();
+
     target.putShort((short) entry.getKey().length);
-    target.putInt(value == null ? TOMBSTONE_LENGTH : value.length);
+    target.putInt(RowBody.computeDescriptor(entry));
     target.putLong(entry.getVersion()).put(entry.getKey());
-    if (value != null) {
-      target.put(value);
-    }
+    RowBody.writeBody(entry, target);
   }
 
   /** Returns the encoded size of the entry at the position of {@code source}. */
   public static int peekSize(ByteBuffer source) {
-    int valueLength = source.getInt(source.position() + Short.BYTES);
-    return HEADER_BYTES + source.getShort(source.position()) + Math.max(0, valueLength);
+    int descriptor = source.getInt(source.position() + Short.BYTES);
+    return HEADER_BYTES + source.getShort(source.position()) + RowBody.getSize(descriptor);
   }
 
   /** Consumes all of {@code source}. */
@@ -81,22 +78,17 @@ public final class EntryCodec {
       throw new CorruptDataException("entry header has only " + source.remaining() + " bytes");
     }
     int keyLength = Short.toUnsignedInt(source.getShort());
-    int valueLength = source.getInt();
+    int descriptor = source.getInt();
     long version = source.getLong();
-    if (keyLength > Entry.CONTROL_KEY_BYTES
-        || valueLength < TOMBSTONE_LENGTH
-        || valueLength > Limits.MAX_VALUE_BYTES
-        || keyLength + Math.max(0, valueLength) > source.remaining()) {
-      throw new CorruptDataException(
-          "entry has invalid key length " + keyLength + " or value length " + valueLength);
+    if (keyLength > Entry.CONTROL_KEY_BYTES || keyLength > source.remaining()) {
+      throw new CorruptDataException("entry has invalid key length " + keyLength);
     }
     byte[] key = new byte[keyLength];
     source.get(key);
-    if (valueLength == TOMBSTONE_LENGTH) {
-      return new Entry(key, null, version);
+    try {
+      return RowBody.readEntry(key, version, descriptor, source);
+    } catch (IllegalArgumentException error) {
+      throw new CorruptDataException("entry is invalid: " + error.getMessage());
     }
-    byte[] value = new byte[valueLength];
-    source.get(value);
-    return new Entry(key, value, version);
   }
 }

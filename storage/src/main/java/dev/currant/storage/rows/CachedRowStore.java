@@ -190,9 +190,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
       long bound = purger.getAppliedState().bound();
       Entry row = loader.peekRow(key);
       if (bound == purger.getAppliedState().bound()) {
-        return row.getValue() == null && row.getVersion() < bound
-            ? new Entry(key, null, bound)
-            : row;
+        return row.getValue() == null && row.getVersion() < bound ? row.withVersion(bound) : row;
       }
     }
   }

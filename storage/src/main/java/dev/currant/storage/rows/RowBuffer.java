@@ -1,8 +1,7 @@
 package dev.currant.storage.rows;
 
-import static dev.currant.core.spi.RowBatch.TOMBSTONE_LENGTH;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBody;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
@@ -37,7 +36,7 @@ final class RowBuffer {
   // A row starts with the address of its bucket's previous row, or 0. Chunk 0 does not exist.
   private static final int SLOT_OFFSET = 4;
   private static final int KEY_LENGTH_OFFSET = 6;
-  private static final int VALUE_LENGTH_OFFSET = 8;
+  private static final int DESCRIPTOR_OFFSET = 8;
   private static final int VERSION_OFFSET = 12;
   private static final int KEY_OFFSET = 20;
 
@@ -55,8 +54,8 @@ final class RowBuffer {
   /** Must not be called once {@link #isFull}. Returns by how many bytes the buffer grew. */
   int addRow(Entry entry, int keyHash) {
     byte[] key = entry.getKey();
-    byte[] value = entry.getValue();
-    int rowBytes = KEY_OFFSET + key.length + (value == null ? 0 : value.length);
+    int descriptor = RowBody.computeDescriptor(entry);
+    int rowBytes = KEY_OFFSET + key.length + RowBody.getSize(descriptor);
     int addedBytes = 0;
     if (lastChunkIndex == 0 || chunks[lastChunkIndex].remaining() < rowBytes) {
       addedBytes = Math.max(CHUNK_BYTES, rowBytes);
@@ -68,11 +67,9 @@ final class RowBuffer {
     int bucket = keyHash & (BUCKET_COUNT - 1);
     chunk.putInt(newestAddressByBucket.getPlain(bucket));
     chunk.putChar((char) entry.getSlot()).putChar((char) key.length);
-    chunk.putInt(value == null ? TOMBSTONE_LENGTH : value.length);
+    chunk.putInt(descriptor);
     chunk.putLong(entry.getVersion()).put(key);
-    if (value != null) {
-      chunk.put(value);
-    }
+    RowBody.writeBody(entry, chunk);
     newestAddressByBucket.setRelease(bucket, address);
     rowCount++;
     maxVersion = Math.max(maxVersion, entry.getVersion());
@@ -97,7 +94,7 @@ final class RowBuffer {
     int address = newestAddressByBucket.get(keyHash & (BUCKET_COUNT - 1));
     for (; address != 0; address = getChunk(address).getInt(getOffset(address))) {
       int keyOffset = getOffset(address) + KEY_OFFSET;
-      if (Arrays.equals(getBytes(address), keyOffset, getValueOffset(address), key, 0, key.length)
+      if (Arrays.equals(getBytes(address), keyOffset, getBodyOffset(address), key, 0, key.length)
           && (highest == 0 || getVersion(address) > getVersion(highest))) {
         highest = address;
       }
@@ -177,10 +174,10 @@ final class RowBuffer {
     return Arrays.compareUnsigned(
         getBytes(first),
         getOffset(first) + KEY_OFFSET,
-        getValueOffset(first),
+        getBodyOffset(first),
         getBytes(second),
         getOffset(second) + KEY_OFFSET,
-        getValueOffset(second));
+        getBodyOffset(second));
   }
 
   private byte[] encodeKey(long position, int address) {
@@ -190,7 +187,7 @@ final class RowBuffer {
 
   private byte[] encodeValue(int address) {
     return RowCodec.encodeValue(
-        getVersion(address), getBytes(address), getValueOffset(address), getValueLength(address));
+        getVersion(address), getDescriptor(address), getBytes(address), getBodyOffset(address));
   }
 
   private static int getOffset(int address) {
@@ -210,19 +207,19 @@ final class RowBuffer {
     return getChunk(address).getChar(getOffset(address) + KEY_LENGTH_OFFSET);
   }
 
-  private int getValueLength(int address) {
-    return getChunk(address).getInt(getOffset(address) + VALUE_LENGTH_OFFSET);
+  private int getDescriptor(int address) {
+    return getChunk(address).getInt(getOffset(address) + DESCRIPTOR_OFFSET);
   }
 
   private long getVersion(int address) {
     return getChunk(address).getLong(getOffset(address) + VERSION_OFFSET);
   }
 
-  private int getValueOffset(int address) {
+  private int getBodyOffset(int address) {
     return getOffset(address) + KEY_OFFSET + getKeyLength(address);
   }
 
   private int getEndOffset(int address) {
-    return getValueOffset(address) + Math.max(0, getValueLength(address));
+    return getBodyOffset(address) + RowBody.getSize(getDescriptor(address));
   }
 }

@@ -1,22 +1,29 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBody;
+import dev.currant.core.spi.RowHeader;
 import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
  * Rows as RocksDB holds them. A stored key is a 48-bit position followed by the key; the position
  * is the slot followed by the key's CRC-32C, and is the same on every replica. A stored value is
- * the big-endian version and, unless the row is a tombstone, one marker byte and the value, so the
- * bytewise greatest stored value has the highest version.
+ * the big-endian version and, unless the row is a plain tombstone, one marker byte and the {@link
+ * RowBody}, so the bytewise greatest stored value has the highest version.
  */
 public final class RowCodec {
   public static final long END_POSITION = getSlotPosition(Slots.SLOT_COUNT);
 
   static final int POSITION_BYTES = 6;
-  static final int VALUE_OFFSET = Long.BYTES + 1;
+  static final int BODY_OFFSET = Long.BYTES + 1;
+
+  /** This much of a stored value includes its header. */
+  static final int PREFIX_BYTES = BODY_OFFSET + RowHeader.MAX_BYTES;
+
+  private static final byte PLAIN_MARKER = 1;
+  private static final byte HEADER_MARKER = 2;
 
   private RowCodec() {}
 
@@ -48,15 +55,38 @@ public final class RowCodec {
     return startKey(position, keyLength).put(keyBuffer, keyOffset, keyLength).array();
   }
 
-  /** A negative {@code valueLength} makes a tombstone. */
-  static byte[] encodeValue(long version, byte[] valueBuffer, int valueOffset, int valueLength) {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(valueLength < 0 ? Long.BYTES : VALUE_OFFSET + valueLength);
-    buffer.putLong(version);
-    if (valueLength >= 0) {
-      buffer.put((byte) 1).put(valueBuffer, valueOffset, valueLength);
-    }
+  static byte[] encodeValue(long version, int descriptor, byte[] bodyBuffer, int bodyOffset) {
+    return startValue(version, descriptor)
+        .put(bodyBuffer, bodyOffset, RowBody.getSize(descriptor))
+        .array();
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // startValue allocates the buffer, with offset 0.
+  static byte[] encodeValue(Entry entry) {
+    ByteBuffer buffer = startValue(entry.getVersion(), RowBody.computeDescriptor(entry));
+    RowBody.writeBody(entry, buffer);
     return buffer.array();
+  }
+
+  private static ByteBuffer startValue(long version, int descriptor) {
+    return descriptor == RowBody.PLAIN_TOMBSTONE
+        ? ByteBuffer.allocate(Long.BYTES).putLong(version)
+        : ByteBuffer.allocate(BODY_OFFSET + RowBody.getSize(descriptor))
+            .putLong(version)
+            .put(RowBody.hasHeader(descriptor) ? HEADER_MARKER : PLAIN_MARKER);
+  }
+
+  /** Returns the flags of {@link RowHeader}, also for a plain row or tombstone. */
+  static int decodeFlags(byte[] storedValue, int storedLength) {
+    if (storedLength == Long.BYTES) {
+      return RowHeader.TOMBSTONE;
+    }
+    return storedValue[Long.BYTES] == HEADER_MARKER ? storedValue[BODY_OFFSET] : 0;
+  }
+
+  /** See {@link Entry#isPurgeable}. */
+  static boolean isPurgeable(byte[] storedValue, int storedLength) {
+    return RowHeader.isPurgeable(decodeFlags(storedValue, storedLength));
   }
 
   static long decodeVersion(byte[] storedValue) {
@@ -64,11 +94,17 @@ public final class RowCodec {
   }
 
   static Entry decodeEntry(byte[] key, byte[] storedValue, int storedLength) {
-    byte[] value =
-        storedLength == Long.BYTES
-            ? null
-            : Arrays.copyOfRange(storedValue, VALUE_OFFSET, storedLength);
-    return new Entry(key, value, decodeVersion(storedValue));
+    long version = decodeVersion(storedValue);
+    if (storedLength == Long.BYTES) {
+      return new Entry(key, null, version);
+    }
+    int bodyBytes = storedLength - BODY_OFFSET;
+    int descriptor =
+        storedValue[Long.BYTES] == HEADER_MARKER
+            ? RowBody.describeBodyWithHeader(bodyBytes)
+            : bodyBytes;
+    return RowBody.readEntry(
+        key, version, descriptor, ByteBuffer.wrap(storedValue, BODY_OFFSET, bodyBytes));
   }
 
   private static ByteBuffer startKey(long position, int keyLength) {

@@ -113,9 +113,7 @@ final class RowLoader implements AutoCloseable {
   /** Returns the visible row without adding it to the cache. Waits for the disk. */
   Entry peekRow(byte[] key) throws IOException {
     Row row = new Row();
-    return cache.readRowLocked(key, row)
-        ? new Entry(key, row.copyValue(), row.version)
-        : readStoredRow(key);
+    return cache.readRowLocked(key, row) ? row.toEntry(key) : readStoredRow(key);
   }
 
   private Entry readStoredRow(byte[] key) throws IOException {

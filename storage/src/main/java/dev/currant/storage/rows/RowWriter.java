@@ -87,7 +87,7 @@ final class RowWriter {
     rows.visitSortedRows(
         (storedKey, storedValue) -> {
           sink.acceptRow(storedKey, storedValue);
-          if (storedValue.length == Long.BYTES) {
+          if (RowCodec.isPurgeable(storedValue, storedValue.length)) {
             indexEntries.add(
                 TombstoneIndex.encodeEntry(RowCodec.decodeVersion(storedValue), storedKey));
           }

@@ -1,6 +1,8 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBody;
+import dev.currant.core.spi.RowHeader;
 import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
@@ -12,7 +14,7 @@ import org.rocksdb.RocksIterator;
 /** A reusable copy of one row in its stored form. One thread owns it. */
 public final class StoredRow {
   private static final int MAX_KEY_BYTES = RowCodec.POSITION_BYTES + Limits.MAX_KEY_BYTES;
-  private static final int MAX_VALUE_BYTES = RowCodec.VALUE_OFFSET + Limits.MAX_VALUE_BYTES;
+  private static final int MAX_VALUE_BYTES = RowCodec.BODY_OFFSET + RowBody.MAX_BYTES;
   private static final int LENGTHS_BYTES = Short.BYTES + Integer.BYTES;
 
   private final byte[] key = new byte[MAX_KEY_BYTES];
@@ -29,7 +31,12 @@ public final class StoredRow {
   }
 
   public boolean isTombstone() {
-    return valueLength == Long.BYTES;
+    return (RowCodec.decodeFlags(value, valueLength) & RowHeader.TOMBSTONE) != 0;
+  }
+
+  /** See {@link Entry#isPurgeable}. */
+  boolean isPurgeable() {
+    return RowCodec.isPurgeable(value, valueLength);
   }
 
   /** Returns whether scans and {@code DBSIZE} include this row. */
@@ -43,7 +50,7 @@ public final class StoredRow {
 
   /** Returns whether a replica may have removed this row already. */
   public boolean isPurgedBy(long purgeBound) {
-    return isTombstone() && getVersion() <= purgeBound;
+    return isPurgeable() && getVersion() <= purgeBound;
   }
 
   public int getSizeBytes() {
@@ -86,7 +93,7 @@ public final class StoredRow {
 
   public void copyFrom(Entry entry) {
     byte[] entryKey = entry.getKey();
-    byte[] entryValue = entry.getValue();
+
     byte[] storedKey =
         RowCodec.encodeKey(
             RowCodec.computePosition(entry.getSlot(), entryKey, 0, entryKey.length),
@@ -95,10 +102,7 @@ public final class StoredRow {
             entryKey.length);
     keyLength = storedKey.length;
     System.arraycopy(storedKey, 0, key, 0, keyLength);
-    value =
-        entryValue == null
-            ? RowCodec.encodeValue(entry.getVersion(), entryKey, 0, -1)
-            : RowCodec.encodeValue(entry.getVersion(), entryValue, 0, entryValue.length);
+    value = RowCodec.encodeValue(entry);
     valueLength = value.length;
   }
 

@@ -245,9 +245,11 @@ public final class TombstonePurger {
 
   private void findTombstones(List<byte[]> storedKeys, long bound, Set<byte[]> result)
       throws IOException {
-    byte[] prefix = new byte[Long.BYTES];
+    byte[] prefix = new byte[RowCodec.PREFIX_BYTES];
     for (byte[] storedKey : storedKeys) {
-      if (database.readValuePrefix(storedKey, prefix) == Long.BYTES
+      int storedLength = database.readValuePrefix(storedKey, prefix);
+      if (storedLength >= Long.BYTES
+          && RowCodec.isPurgeable(prefix, storedLength)
           && RowCodec.decodeVersion(prefix) <= bound) {
         result.add(storedKey);
       }
@@ -313,7 +315,7 @@ public final class TombstonePurger {
               SCANNED_PAGE_ROW_COUNT,
               RowScanner.MAX_PAGE_BYTES,
               row -> {
-                if (row.isTombstone()) {
+                if (row.isPurgeable()) {
                   entries.add(TombstoneIndex.encodeEntry(row.getVersion(), row.copyStoredKey()));
                 }
               });

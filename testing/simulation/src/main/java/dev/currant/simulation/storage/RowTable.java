@@ -60,7 +60,7 @@ public final class RowTable {
   private static boolean isTombstoneBetween(
       @Nullable Entry row, long lowVersion, long highVersion) {
     return row != null
-        && row.getValue() == null
+        && row.isPurgeable()
         && row.getVersion() > lowVersion
         && row.getVersion() <= highVersion;
   }

@@ -4,6 +4,7 @@ import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowStore;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
@@ -298,6 +299,7 @@ public final class SimulatedRowStore implements RowStore {
     row.writeHistory = writeHistories[keyIndex];
     row.readMark = readMarks[keyIndex];
     row.cacheHandle = keyIndex;
+    row.setAttributes(entry == null ? RowAttributes.NONE : entry.getAttributes());
     if (value == null) {
       row.valueLength = Row.NO_VALUE;
     } else if (value.length > row.maxValueBytes) {

@@ -1,0 +1,71 @@
+package dev.currant.core.spi;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a row or a tombstone stores besides its value and version.
+ *
+ * @param isResult whether a sequencer wrote the row, as the outcome of a batch of atomic updates
+ * @param isHash whether the value is an encoded hash, and not a string
+ * @param deadlineMillis the Unix time from which the key is missing, or {@link #NO_DEADLINE}
+ * @param isDeadlineFinal whether no atomic update can change the row before its deadline, so that
+ *     each copy may report the expiry without another write
+ * @param sequence the client's {@code SEQUENCE} number, or {@link #NO_SEQUENCE}
+ */
+public record RowAttributes(
+    boolean isResult, boolean isHash, long deadlineMillis, boolean isDeadlineFinal, long sequence) {
+  public static final long NO_DEADLINE = 0;
+  public static final long NO_SEQUENCE = -1;
+
+  /** The attributes of a plain row, the only kind that release 0.2.0 reads. */
+  public static final RowAttributes NONE =
+      new RowAttributes(false, false, NO_DEADLINE, false, NO_SEQUENCE);
+
+  public boolean isPlain() {
+    return !isResult && !isHash && !hasDeadline() && !hasSequence();
+  }
+
+  public boolean hasDeadline() {
+    return deadlineMillis != NO_DEADLINE;
+  }
+
+  public boolean hasSequence() {
+    return sequence != NO_SEQUENCE;
+  }
+
+  /** Returns the deadline in the unit of stamps, or {@link Long#MAX_VALUE} if there is none. */
+  public long getDeadlineClock() {
+    return convertToClock(deadlineMillis);
+  }
+
+  static long convertToClock(long deadlineMillis) {
+    return deadlineMillis == NO_DEADLINE
+        ? Long.MAX_VALUE
+        : TimeUnit.MILLISECONDS.toNanos(deadlineMillis);
+  }
+
+  public boolean isExpiredAt(long clock) {
+    return getDeadlineClock() <= clock;
+  }
+
+  public RowAttributes withResult(boolean result) {
+    return new RowAttributes(result, isHash, deadlineMillis, isDeadlineFinal, sequence);
+  }
+
+  public RowAttributes withHash(boolean hash) {
+    return new RowAttributes(isResult, hash, deadlineMillis, isDeadlineFinal, sequence);
+  }
+
+  /** The new deadline is not final. */
+  public RowAttributes withDeadline(long newDeadlineMillis) {
+    return new RowAttributes(isResult, isHash, newDeadlineMillis, false, sequence);
+  }
+
+  public RowAttributes withFinalDeadline() {
+    return new RowAttributes(isResult, isHash, deadlineMillis, hasDeadline(), sequence);
+  }
+
+  public RowAttributes withSequence(long newSequence) {
+    return new RowAttributes(isResult, isHash, deadlineMillis, isDeadlineFinal, newSequence);
+  }
+}

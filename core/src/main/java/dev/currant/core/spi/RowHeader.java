@@ -1,0 +1,85 @@
+package dev.currant.core.spi;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The encoding of {@link RowAttributes}: a byte of flags, and then one big-endian field for each
+ * flag that has one, in the order of the flags. A plain row has no header. The flags 64 and 128 are
+ * unassigned, and decoders refuse them.
+ */
+public final class RowHeader {
+  public static final int TOMBSTONE = 1;
+  public static final int RESULT = 2;
+  public static final int HASH = 4;
+  public static final int FINAL_DEADLINE = 8;
+
+  /** The field is the deadline: 8 bytes. */
+  public static final int HAS_DEADLINE = 16;
+
+  /** The field is the sequence number: 8 bytes. */
+  public static final int HAS_SEQUENCE = 32;
+
+  public static final int DEADLINE_OFFSET = 1;
+
+  private static final int ALL_FLAGS = 2 * HAS_SEQUENCE - 1;
+
+  public static final int MAX_BYTES = computeSize(ALL_FLAGS);
+
+  private RowHeader() {}
+
+  /** Returns 0 for a plain row. The result does not include {@link #TOMBSTONE}. */
+  public static int computeFlags(RowAttributes attributes) {
+    return (attributes.isResult() ? RESULT : 0)
+        | (attributes.isHash() ? HASH : 0)
+        | (attributes.isDeadlineFinal() ? FINAL_DEADLINE : 0)
+        | (attributes.hasDeadline() ? HAS_DEADLINE : 0)
+        | (attributes.hasSequence() ? HAS_SEQUENCE : 0);
+  }
+
+  public static int computeSequenceOffset(int flags) {
+    return DEADLINE_OFFSET + ((flags & HAS_DEADLINE) == 0 ? 0 : Long.BYTES);
+  }
+
+  public static int computeSize(int flags) {
+    return computeSequenceOffset(flags) + ((flags & HAS_SEQUENCE) == 0 ? 0 : Long.BYTES);
+  }
+
+  /** See {@link Entry#isPurgeable}. */
+  public static boolean isPurgeable(int flags) {
+    return (flags & (TOMBSTONE | HAS_SEQUENCE)) == TOMBSTONE;
+  }
+
+  public static void writeHeader(RowAttributes attributes, boolean isTombstone, ByteBuffer target) {
+    target.put((byte) (computeFlags(attributes) | (isTombstone ? TOMBSTONE : 0)));
+    if (attributes.hasDeadline()) {
+      target.putLong(attributes.deadlineMillis());
+    }
+    if (attributes.hasSequence()) {
+      target.putLong(attributes.sequence());
+    }
+  }
+
+  /**
+   * Reads the fields that follow {@code flags}, in a body of {@code bodyBytes}.
+   *
+   * @throws IllegalArgumentException if no such body is valid
+   */
+  static RowAttributes readFields(int flags, int bodyBytes, ByteBuffer source) {
+    int valueBytes = bodyBytes - computeSize(flags);
+    if ((flags & ~ALL_FLAGS) != 0
+        || valueBytes < 0
+        || ((flags & TOMBSTONE) != 0 && valueBytes > 0)) {
+      throw new IllegalArgumentException(
+          "a row of " + bodyBytes + " bytes has the invalid header flags " + flags);
+    }
+    long deadlineMillis =
+        (flags & HAS_DEADLINE) == 0 ? RowAttributes.NO_DEADLINE : source.getLong();
+    long sequence = (flags & HAS_SEQUENCE) == 0 ? RowAttributes.NO_SEQUENCE : source.getLong();
+    return new RowAttributes(
+        (flags & RESULT) != 0,
+        (flags & HASH) != 0,
+        deadlineMillis,
+        (flags & FINAL_DEADLINE) != 0,
+        sequence);
+  }
+}
