@@ -7,15 +7,22 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.replication.GenerationFilter.Verdict;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.DiscardRecord;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.HoldReport;
+import dev.currant.core.wire.OutcomeRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.PurgeStep;
+import dev.currant.core.wire.ReceiptRecord;
 import dev.currant.core.wire.ReservationConflict;
+import dev.currant.core.wire.ReservationRecord;
+import dev.currant.core.wire.SequencerStatus;
 import dev.currant.core.wire.StagedRecord;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
@@ -200,6 +207,7 @@ final class PacketReceiver {
         parts.writes.recordEchoes();
       }
       case HoldReport report -> peer.recordHoldReport(report, nowNanos);
+      case SequencerStatus status -> parts.sequencer.receiveStatus(peer, status, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);
@@ -222,6 +230,13 @@ final class PacketReceiver {
           peer.getIncoming().recordStagedBatch(staged.stagingId(), nowNanos);
       case ReservationConflict conflict ->
           parts.replicator.receiveConflict(peer, conflict.version());
+      case ReservationRecord reservation ->
+          parts.replicator.voterRules.receiveReservation(peer, reservation, nowNanos);
+      case DiscardRecord discard -> parts.replicator.voterRules.receiveDiscard(discard.version());
+      case GrantRecord grant -> parts.sequencer.rounds.receiveGrant(peer, grant, nowNanos);
+      case ReceiptRecord receipt -> parts.sequencer.receiveReceipt(peer, receipt, nowNanos);
+      case AttemptRecord attempt -> parts.sequencer.receiveAttempt(peer, attempt, nowNanos);
+      case OutcomeRecord outcome -> parts.updates.receiveOutcome(peer, outcome, nowNanos);
       case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }
   }

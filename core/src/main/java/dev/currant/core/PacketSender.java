@@ -162,6 +162,12 @@ final class PacketSender {
             parts.replicator.getAckDelayNanos(),
             parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);
+    if (local.supportsUpdates() && local.isVoting() && !peer.isReadReplica()) {
+      parts
+          .sequencerSelector
+          .createStatus(parts.writes.computeSentClock(nowNanos), nowNanos)
+          .writeTo(peer.writer);
+    }
     parts.purgeAgreement.writeStep(peer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
     if (peer.getIncoming().isBroken()) {

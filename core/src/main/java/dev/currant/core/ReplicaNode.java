@@ -20,6 +20,8 @@ import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.VoterWallClocks;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SequencedMap;
@@ -96,7 +98,7 @@ public final class ReplicaNode implements Replica {
     parts.purgeAgreement.pollAgreement(nowNanos);
     stepListener.run();
     long nextMoveNanos = parts.mover.advanceMove(nowNanos);
-    long nextWriteNanos = Math.min(nextMoveNanos, parts.writes.pollWrites(nowNanos));
+    long nextWriteNanos = Math.min(nextMoveNanos, pollWritesAndUpdates(nowNanos));
     stepListener.run();
     parts.replicator.pollReplication(nowNanos);
     if (local.config.isReadReplica()) {
@@ -114,6 +116,15 @@ public final class ReplicaNode implements Replica {
             Math.min(nextRequestNanos, nextPacketNanos),
             Math.min(nextWriteNanos, parts.commit.getNextDueNanos()));
     return Math.min(nextNanos, Math.min(nextReadNanos, local.timers.getNextDueNanos()));
+  }
+
+  private long pollWritesAndUpdates(long nowNanos) {
+    parts.replicator.voterRules.pollRules(parts.updates::requestRewrite, nowNanos);
+    long nextNanos = parts.updates.pollUpdates(nowNanos);
+    nextNanos = Math.min(nextNanos, parts.sequencer.startBatches(nowNanos));
+    nextNanos = Math.min(nextNanos, parts.writes.pollWrites(nowNanos));
+    parts.sequencer.reserveBatches(nowNanos);
+    return nextNanos;
   }
 
   @Override
@@ -146,6 +157,7 @@ public final class ReplicaNode implements Replica {
     local.setState(ReplicaState.STOPPED);
     parts.catchUp.cancelFetch();
     parts.mover.cancelFetch();
+    parts.updates.failAllRequests(STOPPED_MESSAGE);
     parts.writes.refuseUnstampedWrites(STOPPED_MESSAGE);
     parts.replicator.abandonWrites(STOPPED_MESSAGE);
     parts.reads.failAllReads();
@@ -289,6 +301,15 @@ public final class ReplicaNode implements Replica {
   @Override
   public void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback) {
     parts.writes.submitBatch(rows, options, callback);
+  }
+
+  @Override
+  public void submitUpdates(
+      byte[] key,
+      List<Update> updates,
+      RequestOptions options,
+      RequestCallback<List<UpdateReply>> callback) {
+    parts.updates.submitUpdates(key, updates, options, callback);
   }
 
   @Override

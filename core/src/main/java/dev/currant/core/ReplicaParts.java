@@ -1,6 +1,7 @@
 package dev.currant.core;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.gate.Gate;
 import dev.currant.core.gate.PauseRecovery;
@@ -28,6 +29,9 @@ import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.StagedBatches;
 import dev.currant.core.replication.VotePublisher;
 import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.core.sequencer.Sequencer;
+import dev.currant.core.sequencer.SequencerSelector;
+import dev.currant.core.sequencer.UpdateCoordinator;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 
@@ -56,6 +60,9 @@ final class ReplicaParts {
   final QuorumResponder quorumResponder;
   final BulkPacer bulkPacer;
   final WriteCoordinator writes;
+  final SequencerSelector sequencerSelector;
+  final Sequencer sequencer;
+  final UpdateCoordinator updates;
   final ReadCoordinator reads;
   final ReaderFactory readers;
   final HeartbeatPolicy heartbeats;
@@ -97,15 +104,13 @@ final class ReplicaParts {
     reads = new ReadCoordinator(local, peers, table, gate, quorumReads, this::requiresDiskFailover);
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
-    writes =
-        new WriteCoordinator(
-            local,
-            peers,
-            table,
-            commit,
-            replicator,
-            bulkPacer,
-            readers.createReader(local::executeUnlessStopped));
+    ReplicaReader reader = readers.createReader(local::executeUnlessStopped);
+    writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer, reader);
+    sequencerSelector = new SequencerSelector(local, peers, commit);
+    sequencer = new Sequencer(local, peers, table, replicator, writes, sequencerSelector, reader);
+    updates =
+        new UpdateCoordinator(
+            local, peers, replicator, writes, sequencerSelector, sequencer, reader);
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip, writes);
     heartbeats = new HeartbeatPolicy(local, peers, readers, writes, bulkPacer);
   }

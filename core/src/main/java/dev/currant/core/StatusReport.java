@@ -35,6 +35,11 @@ final class StatusReport {
         "audit_counted_reads", Long.toString(parts.estimator.getErrorBudget().getAnswerCount()));
     status.put("audit_overdrawn", parts.estimator.getErrorBudget().isExhausted() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
+    status.put("is_sequencer", parts.updates.isSequencer(nowNanos) ? "1" : "0");
+    status.put("update_results", Long.toString(parts.sequencer.rounds.getResultCount()));
+    status.put(
+        "key_reservations", Long.toString(parts.replicator.voterRules.getReservationCount()));
+    status.put("discarded_entries", Long.toString(parts.replicator.voterRules.getDiscardedCount()));
     status.put("disk_stalled", parts.commit.isDiskStalled(nowNanos) ? "1" : "0");
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
     status.put(

@@ -8,6 +8,8 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.VoterWallClocks;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -168,6 +170,18 @@ public interface Replica {
    * order among each other. The callback gets the argument of {@link EntryBatch#computeRowVersion}.
    */
   void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback);
+
+  /**
+   * Applies {@code updates} to {@code key} in order, atomically and at most once. Thread-safe. The
+   * callback gets one reply each, or a failure as for {@link #submitWrite}; only after {@code
+   * UNKNOWN} can they have applied. Groups have no order among each other or with writes. An empty
+   * group rewrites the key's row, or deletes it if its deadline has passed.
+   */
+  void submitUpdates(
+      byte[] key,
+      List<Update> updates,
+      RequestOptions options,
+      RequestCallback<List<UpdateReply>> callback);
 
   /** Receives what a peer passed to its {@code RowBatchTransport}. Thread-safe. */
   void stageBatch(long stagingId, RowBatch rows);

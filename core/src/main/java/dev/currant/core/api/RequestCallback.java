@@ -11,6 +11,9 @@ public interface RequestCallback<T> {
   /** Precedes {@link #onFailure} of a read, with the reason of its longest wait. */
   default void observeFailedWait(WaitReason reason) {}
 
+  /** Says that a write is committed, and will succeed by the monotonic time {@code dueNanos}. */
+  default void observeAcknowledgementTime(long dueNanos) {}
+
   /** Returns whether the sender has given a write up, which then gets no version. Thread-safe. */
   default boolean isAbandoned() {
     return false;

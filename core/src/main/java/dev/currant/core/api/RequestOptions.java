@@ -82,6 +82,15 @@ public final class RequestOptions {
   /** A write is refused unless its version is below this clock. */
   public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
 
+  /** Identifies a group of updates across its attempts, or is 0. Updates only. */
+  public long requestId;
+
+  /**
+   * On a retry of updates, the {@link #afterClock} of their first attempt, or else 0. The retry's
+   * own {@link #afterClock} must be at least the {@link #beforeClock} of every earlier attempt.
+   */
+  public long firstAfterClock;
+
   /** A write is refused if its key has a higher version. A batch must keep the default. */
   public long maxReplacedVersion = Versions.MAX_VERSION;
 
@@ -122,6 +131,8 @@ public final class RequestOptions {
     copy.provenByEcho = provenByEcho;
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
+    copy.requestId = requestId;
+    copy.firstAfterClock = firstAfterClock;
     copy.maxReplacedVersion = maxReplacedVersion;
     copy.reservedStamp = reservedStamp;
     copy.maxValueBytes = maxValueBytes;

@@ -5,6 +5,7 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RowLookup;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
 import dev.currant.core.replication.Replicator;
@@ -84,7 +85,7 @@ public final class QuorumReads {
     this.peers = peers;
     this.table = table;
     this.replicator = replicator;
-    this.rowLookup = new RowLookup(local);
+    this.rowLookup = new RowLookup(local, /* maxValueBytes= */ 0);
   }
 
   /** Follows a quorum read of {@code key} that starts after this call. */

@@ -3,6 +3,7 @@ package dev.currant.core.gate;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RowLookup;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
 import dev.currant.core.spi.Entry;
@@ -32,7 +33,7 @@ public final class QuorumResponder {
     this.local = local;
     this.peers = peers;
     this.table = table;
-    this.rowLookup = new RowLookup(local);
+    this.rowLookup = new RowLookup(local, MAX_RECORD_BYTES);
   }
 
   public void receiveRequest(Peer peer, PacketSection.QuorumRequest request) {

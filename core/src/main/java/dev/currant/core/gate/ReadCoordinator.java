@@ -7,6 +7,7 @@ import dev.currant.core.due.VersionSelector;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestInbox;
+import dev.currant.core.peer.RowLookup;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
 import dev.currant.core.replication.WriteCoordinator;
@@ -54,7 +55,7 @@ public final class ReadCoordinator {
     this.quorumReads = quorumReads;
     this.diskFailoverCheck = diskFailoverCheck;
 
-    this.rowLookup = new RowLookup(local);
+    this.rowLookup = new RowLookup(local, /* maxValueBytes= */ 0);
     this.inbox =
         new RequestInbox<>(
             local,

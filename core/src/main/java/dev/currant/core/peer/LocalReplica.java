@@ -137,6 +137,11 @@ public final class LocalReplica {
     this.state = state;
   }
 
+  /** Returns whether every member of the cluster understands atomic updates. Thread-safe. */
+  public boolean supportsUpdates() {
+    return true;
+  }
+
   public boolean isVoting() {
     return !config.isReadReplica()
         && (state == ReplicaState.VOTING || state == ReplicaState.SERVING);

@@ -58,6 +58,20 @@ final class ClockQuorum {
         : -peers.getQuorumValue(peer -> -pollPeerClock(peer, submitNanos, newestSubmitNanos), 0);
   }
 
+  /** Returns the lowest floor that a live peer can give a write which has none yet. */
+  long predictLowestFloor(long nowNanos) {
+    long floor = local.clock.getClockAt(nowNanos);
+    for (Peer peer : peers) {
+      PeerStatus status = peer.getStatus();
+      if (status != null
+          && peer.hasRecentEcho(nowNanos)
+          && local.config.getRequiredPeerCount() > 0) {
+        floor = Math.min(floor, status.clockAtEcho());
+      }
+    }
+    return floor;
+  }
+
   /** Returns the highest stamp that is reserved. */
   long getReservedClock() {
     int peerCount = local.config.getWriteQuorumPeerCount();

@@ -30,6 +30,8 @@ final class CommitWait {
   private final ArrayDeque<StampedWrite> writes = new ArrayDeque<>();
 
   private long waitingBytes;
+  private long lowestUnflushedStamp = Long.MAX_VALUE;
+  private long lastReleaseClock;
 
   CommitWait(
       LocalReplica local,
@@ -106,6 +108,14 @@ final class CommitWait {
         : Versions.getStamp(writes.element().payload.getVersion());
   }
 
+  /**
+   * Returns the lowest stamp of the released writes that are in no stream yet, or {@link
+   * Long#MAX_VALUE}. They share one flush.
+   */
+  long getLowestUnflushedStamp() {
+    return commit.isDurableThrough(lastReleaseClock + 1) ? Long.MAX_VALUE : lowestUnflushedStamp;
+  }
+
   void refuseAllWrites(String reason) {
     conditionalWrites.refuseAllWrites(reason);
     writes.forEach(write -> write.request.reportFailure(ErrorCode.UNAVAILABLE, reason));
@@ -128,11 +138,16 @@ final class CommitWait {
   }
 
   private void releaseWrite(WriteRequest request, Payload payload, long nowNanos) {
-    if (reservations.hasConflict(payload)) {
+    if (request.onlyReservesStamps) {
+      request.reportSuccess(payload.getVersion());
+    } else if (reservations.hasConflict(payload)) {
       request.reportFailure(
           ErrorCode.UNAVAILABLE, "a conditional write of the key overtook the write");
     } else if (local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
       request.replicating = true;
+      lowestUnflushedStamp =
+          Math.min(getLowestUnflushedStamp(), Versions.getStamp(payload.getVersion()));
+      lastReleaseClock = local.clock.getLastClock();
       replicator.replicateWrite(payload, request, nowNanos);
     } else if (Versions.isBackfill(payload.getVersion())) {
       request.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);

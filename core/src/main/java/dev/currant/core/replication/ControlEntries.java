@@ -1,14 +1,12 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.api.RequestCallback;
-import dev.currant.core.api.RequestOptions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +45,7 @@ public final class ControlEntries {
     if (callback == null) {
       commit.enqueueEntry(table.addOwnPending(row, nowNanos));
     } else {
-      RequestOptions options = new RequestOptions();
-      options.timeoutNanos = WRITE_TIMEOUT_NANOS;
-      WriteRequest.Content content = new WriteRequest.SingleRow(row.getKey(), value);
-      replicator.replicateWrite(
-          row, new WriteRequest(content, options, nowNanos, new AtomicLong(), callback), nowNanos);
+      replicator.replicateRow(row, WRITE_TIMEOUT_NANOS, callback, nowNanos);
     }
     return version;
   }

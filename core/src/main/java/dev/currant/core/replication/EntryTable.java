@@ -3,6 +3,7 @@ package dev.currant.core.replication;
 import static dev.currant.core.api.Invariants.checkInvariant;
 
 import dev.currant.core.due.DueTime;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -75,6 +77,7 @@ public final class EntryTable {
   /** By voter index: the time up to which its stream is complete. */
   private final long[] safeUntilNanosByVoter;
 
+  private Consumer<Payload> pendingListener = _ -> {};
   private long pendingBytes;
   private volatile long unvotedGateNanos = Times.DISTANT_PAST;
   private volatile long unvotedBaseGateNanos = Times.DISTANT_PAST;
@@ -86,6 +89,18 @@ public final class EntryTable {
     this.safeUntilNanosByVoter = new long[replicaCount];
     Arrays.fill(safeUntilNanosByVoter, Times.DISTANT_PAST);
     this.awaitedVoterMask = writeQuorum <= 2 ? 0 : (1 << replicaCount) - 1;
+  }
+
+  /** {@code listener} gets each payload that becomes pending. */
+  public void setPendingListener(Consumer<Payload> listener) {
+    pendingListener = listener;
+  }
+
+  /** Returns the highest pending row of {@code key}, which is in {@code slot}, or null. */
+  public @Nullable Entry findHighestPendingRow(byte[] key, int slot) {
+    InFlightEntry highest =
+        isSlotPending(slot) ? findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE) : null;
+    return highest == null ? null : highest.findRow(key);
   }
 
   public @Nullable InFlightEntry findEntry(long version) {
@@ -387,6 +402,7 @@ public final class EntryTable {
         inFlight.version);
     inFlight.conflicting = reservations.hasConflict(payload);
     pendingByVersion.addEntry(inFlight);
+    pendingListener.accept(payload);
     pendingBytes += payload.getSizeBytes();
     if (payload instanceof EntryBatch) {
       pendingBatchCount.incrementAndGet();

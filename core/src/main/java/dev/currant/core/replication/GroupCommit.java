@@ -46,6 +46,8 @@ public final class GroupCommit {
 
   private record Flush(InFlightEntry inFlight, boolean votes, boolean committed) {}
 
+  final ReservationTable reservations = new ReservationTable();
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final List<InFlightEntry> queuedEntries = new ArrayList<>();
@@ -130,7 +132,12 @@ public final class GroupCommit {
 
   /** Returns whether the current or the last flush took longer than a write's default deadline. */
   public boolean isDiskStalled(long nowNanos) {
-    return Math.max(getFlushAgeNanos(nowNanos), lastFlushDurationNanos) > Times.SECOND;
+    return getRecentFlushNanos(nowNanos) > Times.SECOND;
+  }
+
+  /** Returns the duration of the current or the last flush, whichever is longer. */
+  public long getRecentFlushNanos(long nowNanos) {
+    return Math.max(getFlushAgeNanos(nowNanos), lastFlushDurationNanos);
   }
 
   /** Returns for how long the batch in flight has been waiting for the disk. */
@@ -191,6 +198,7 @@ public final class GroupCommit {
         !local.config.isReadReplica() && !inFlight.hasVoteOf(local.config.replicaIndex());
     if (!inFlight.queuedForLog) {
       inFlight.queuedForLog = true;
+      inFlight.reservationSequence = reservations.getSequence();
       queuedEntries.add(inFlight);
       queuedBytes += inFlight.getPayload().getSizeBytes();
     }
@@ -203,7 +211,7 @@ public final class GroupCommit {
     queuedBytes += row.getSizeBytes();
   }
 
-  void submitBatchIfDue(FlushListener listener, long nowNanos) {
+  void submitBatchIfDue(VoterRules voterRules, FlushListener listener, long nowNanos) {
     local.backlogStartNanos =
         isBacklogged() ? Math.min(local.backlogStartNanos, nowNanos) : Times.DISTANT_FUTURE;
     if (getFlushAgeNanos(nowNanos) > SLOW_FLUSH_NANOS) {
@@ -228,7 +236,7 @@ public final class GroupCommit {
       if (inFlight.discarded) {
         continue;
       }
-      Flush flush = prepareFlush(inFlight, clock);
+      Flush flush = prepareFlush(inFlight, voterRules, clock);
       if (flush.committed() && local.slots.hasObsoleteRow(inFlight.getPayload())) {
         committedRows.addAll(local.slots.removeObsoleteRows(inFlight.getPayload()));
       } else {
@@ -236,6 +244,7 @@ public final class GroupCommit {
       }
       flushes.add(flush);
     }
+    long oldestReservationClock = reservations.logReservations(pendingRows, clock);
     inFlightBatchListeners.addAll(queuedBatchListeners);
     queuedBatchListeners.clear();
     inFlightBatchListeners.add(nextBatchClock::complete);
@@ -251,7 +260,7 @@ public final class GroupCommit {
         new LogBatch(
             clock,
             local.getVisibleThrough(),
-            findOldestPendingClock(clock),
+            Math.min(oldestReservationClock, findOldestPendingClock(clock)),
             local.isDiskComplete(),
             pendingRows,
             committedRows,
@@ -263,11 +272,14 @@ public final class GroupCommit {
             batch, () -> local.executeUnlessStopped(() -> completeBatch(batch, flushes, listener)));
   }
 
-  private Flush prepareFlush(InFlightEntry inFlight, long clock) {
+  private Flush prepareFlush(InFlightEntry inFlight, VoterRules voterRules, long clock) {
+    inFlight.awaitsVoterRules =
+        !inFlight.visible && local.isVoting() && !voterRules.tryPermitVote(inFlight);
     inFlight.voteWithheld =
-        !inFlight.visible
-            && local.slots.withholdsVote(inFlight.getPayload())
-            && !isRepetition(inFlight.getPayload());
+        inFlight.awaitsVoterRules
+            || (!inFlight.visible
+                && local.slots.withholdsVote(inFlight.getPayload())
+                && !isRepetition(inFlight.getPayload()));
     boolean votes = local.isVoting() && inFlight.needsVote && !inFlight.voteWithheld;
     int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
     boolean committed = inFlight.visible || peers.isWriteQuorum(voterMask);

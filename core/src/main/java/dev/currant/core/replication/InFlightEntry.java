@@ -62,8 +62,22 @@ public final class InFlightEntry {
   /** Whether the entry arrived below a {@linkplain KeyReservations reservation} of its key. */
   boolean conflicting;
 
-  /** Whether a slot move kept the last flush from being a vote. */
+  /** Whether a slot move or the {@link VoterRules} kept the last flush from being a vote. */
   boolean voteWithheld;
+
+  /** Whether the {@link VoterRules} did so. */
+  boolean awaitsVoterRules;
+
+  /** The {@link ReservationTable#getSequence} at which the entry was last queued for the log. */
+  long reservationSequence;
+
+  /** Whether no stored row superseded the entry at that time. */
+  boolean passedRowCheck;
+
+  /** When the comparison with the stored rows that is in progress expires. */
+  long rowCheckEndNanos = Times.DISTANT_PAST;
+
+  boolean discardedByPeer;
 
   /** Whether {@link PendingByKey} has sorted the entry. */
   boolean indexedByKey;

@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Versions;
@@ -48,7 +49,9 @@ public final class KeyReservations {
   /** Returns whether a key of {@code payload} is reserved for a higher stamp than the payload's. */
   boolean hasConflict(Payload payload) {
     long stamp = Versions.getStamp(payload.getVersion());
-    if (stamp >= highestStamp || payload.isControl()) {
+    if (stamp >= highestStamp
+        || payload.isControl()
+        || (payload instanceof Entry row && row.isResult())) {
       return false;
     }
     for (int index = 0; index < payload.getEntryCount(); index++) {

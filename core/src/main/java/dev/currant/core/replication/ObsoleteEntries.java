@@ -42,12 +42,17 @@ final class ObsoleteEntries {
       }
       inFlight.abandonWrite("the slot moved before the write was confirmed");
       if (local.slots.hasObsoleteRow(payload) && !inFlight.loggedAsCommitted) {
-        List<InFlightEntry> remainder = splitPayload(payload);
-        table.removePending(inFlight);
-        runWaitersAfter(remainder, inFlight);
+        replaceWithRows(inFlight);
         peers.forEach(peer -> requestRepetition(peer, payload));
       }
     }
+  }
+
+  /** Forgets a pending entry. Its readers wait for the entries of {@link #splitPayload} instead. */
+  void replaceWithRows(InFlightEntry inFlight) {
+    List<InFlightEntry> remainder = splitPayload(inFlight.getPayload());
+    table.removePending(inFlight);
+    runWaitersAfter(remainder, inFlight);
   }
 
   /** Makes each row of {@code payload} that is not obsolete a pending entry, and returns those. */

@@ -96,6 +96,7 @@ final class PendingWrite {
     if (dueNanos <= request.deadlineNanos && dueNanos != scheduledNanos) {
       scheduledNanos = dueNanos;
       timers.scheduleAction(dueNanos, retry);
+      request.reportAcknowledgementTime(dueNanos);
     }
     return false;
   }

@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.api.RequestCallback;
 import dev.currant.core.due.DueTime;
 import dev.currant.core.move.ControlValue;
 import dev.currant.core.move.MoveState;
@@ -30,6 +31,7 @@ public final class Replicator {
   private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
   public final LossAgreement lossAgreement;
+  public final VoterRules voterRules;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -66,6 +68,7 @@ public final class Replicator {
     this.publisher = publisher;
     this.obsoleteEntries = new ObsoleteEntries(local, peers, table, commit);
     this.installer = new RowInstaller(local, publisher, obsoleteEntries, historyUpdater);
+    this.voterRules = new VoterRules(local, peers, table, commit, obsoleteEntries);
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
   }
@@ -82,7 +85,10 @@ public final class Replicator {
 
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (table.findEntry(entry.getVersion()) == null
+      if (entry.isReservation()) {
+        commit.reservations.restoreReservation(
+            entry.getKey(), entry.getVersion(), local.getNowNanos());
+      } else if (table.findEntry(entry.getVersion()) == null
           && !isPurged(entry)
           && !local.slots.hasObsoleteRow(entry)) {
         local.slots.observePayload(entry);
@@ -221,7 +227,7 @@ public final class Replicator {
     }
     InFlightEntry inFlight = table.findEntry(row.getVersion());
     if (inFlight == null) {
-      installer.installPayload(row, /* dueTime= */ null);
+      installPayload(row, /* dueTime= */ null);
       commit.enqueueCommittedRow(row);
     } else {
       updateEntry(inFlight, true);
@@ -270,7 +276,7 @@ public final class Replicator {
   public void pollReplication(long nowNanos) {
     publisher.openMissingStreams(nowNanos);
     recountVotesIfNeeded();
-    commit.submitBatchIfDue(this::onFlushed, nowNanos);
+    commit.submitBatchIfDue(voterRules, this::onFlushed, nowNanos);
     table.removeExpiredEntries(nowNanos);
     while (!capacityWaiters.isEmpty() && !commit.isBacklogged()) {
       capacityWaiters.remove().run();
@@ -286,10 +292,32 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
+    commit.reservations.raiseForgottenVersion(
+        local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
     table.inheritReservations(local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
     peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
+  }
+
+  /** Coordinates a row that has its version, and needs no admission. */
+  public void replicateRow(
+      Entry row, long timeoutNanos, RequestCallback<Long> callback, long nowNanos) {
+    WriteRequest.Content content = new WriteRequest.SingleRow(row.getKey(), row.getValue());
+    replicateWrite(
+        row, WriteRequest.createInternal(content, nowNanos, timeoutNanos, callback), nowNanos);
+  }
+
+  /**
+   * Makes the entry {@code version} visible, which a voter reports as committed. Returns false if
+   * it is unknown.
+   */
+  public boolean tryCommitEntry(long version) {
+    InFlightEntry inFlight = table.findEntry(version);
+    if (inFlight != null) {
+      updateEntry(inFlight, /* knownCommitted= */ true);
+    }
+    return inFlight != null;
   }
 
   void replicateWrite(Payload payload, WriteRequest request, long nowNanos) {
@@ -354,7 +382,7 @@ public final class Replicator {
     if (inFlight.visible || !committed) {
       return;
     }
-    installer.installPayload(inFlight.getPayload(), inFlight.dueTime);
+    installPayload(inFlight.getPayload(), inFlight.dueTime);
     table.markVisible(inFlight);
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());
@@ -364,6 +392,13 @@ public final class Replicator {
       commit.enqueueEntry(inFlight);
     }
     inFlight.runVisibilityWaiters();
+  }
+
+  private void installPayload(Payload payload, @Nullable DueTime dueTime) {
+    installer.installPayload(payload, dueTime);
+    if (payload instanceof Entry row && row.isResult()) {
+      voterRules.observeResult(row);
+    }
   }
 
   private void acknowledgeIfDue(InFlightEntry inFlight) {

@@ -9,6 +9,7 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.DiscardRecord;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StagedRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -32,7 +33,7 @@ public final class StagedBatches {
   /** Without room for new rows, those of at least this age are discarded. */
   private static final long MIN_EVICTION_AGE_NANOS = SECOND;
 
-  private static final int MAX_RESOLVED_ID_COUNT = 16_384;
+  static final int MAX_RESOLVED_ID_COUNT = 16_384;
 
   private record Staged(RowBatch rows, long arrivalNanos) {}
 
@@ -106,8 +107,13 @@ public final class StagedBatches {
       receiveRecord(peer, record.replacePayload(batch), nowNanos);
     } else if (table.findEntry(record.version()) != null) {
       receiveRecord(peer, record, nowNanos);
+    } else if (replicator.voterRules.discarder.hasSplitBatch(record.version())) {
+      if (!local.config.isReadReplica()) {
+        peer.appendRecord(new DiscardRecord(record.version()));
+      }
     } else if (resolvedIds.contains(stagingId)) {
-      // Only a visible entry leaves the table, and the peer may have no other way to learn that.
+      // The entry was visible when it left the table, and the peer may have no other way to learn
+      // that.
       if (!record.committed()) {
         peer.appendRecord(EntryRecord.createCommittedNotice(record.version()));
       }

@@ -13,6 +13,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.ReservationConflict;
+import dev.currant.core.wire.ReservationRecord;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
@@ -177,6 +178,16 @@ public final class VotePublisher {
         new ArrayList<>(peer.isReadReplica() ? List.of() : heldKeys.describeRequests());
     if (!local.config.isReadReplica()) {
       local.slots.getControlRows().forEach(row -> head.add(describeCommittedRow(row)));
+    }
+    if (!peer.isReadReplica()) {
+      commit
+          .reservations
+          .streamReservations()
+          .forEach(
+              reservation ->
+                  head.add(
+                      new ReservationRecord(
+                          reservation.key, reservation.version, /* isCopy= */ true)));
     }
     head.addAll(table.describeConflicts(peer.index));
     head.addAll(table.describeRecentVotes(localIndex, peer.index));

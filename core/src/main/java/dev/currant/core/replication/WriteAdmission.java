@@ -124,6 +124,11 @@ final class WriteAdmission {
     return !ordinaryWrites.isEmpty() || !bulkWrites.isEmpty() || batches.peekFirst() != null;
   }
 
+  /** Returns the floor of the oldest queued ordinary write, or {@link ClockQuorum#NO_FLOOR}. */
+  long getOldestFloor() {
+    return ordinaryWrites.isEmpty() ? ClockQuorum.NO_FLOOR : ordinaryWrites.element().floor;
+  }
+
   void refuseAllWrites(String reason) {
     ordinaryWrites.forEach(write -> write.reportFailure(ErrorCode.UNAVAILABLE, reason));
     ordinaryWrites.clear();

@@ -115,6 +115,36 @@ public final class WriteCoordinator {
     submitRequest(new WriteRequest.Batch(rows), admittedBulkBytes, options, callback);
   }
 
+  /**
+   * Takes {@code count} consecutive stamps as for a write of {@code key}, and passes the highest to
+   * {@code callback} once it is reserved. Callbacks succeed in order of stamp.
+   *
+   * @param resultBytes the size that the admission charges
+   */
+  public void reserveStamps(
+      byte[] key,
+      int count,
+      int resultBytes,
+      boolean isRewrite,
+      long deadlineNanos,
+      RequestCallback<Long> callback) {
+    long nowNanos = local.getNowNanos();
+    WriteRequest.Content content = new WriteRequest.Stamps(key, count, resultBytes, isRewrite);
+    receiveWrite(
+        WriteRequest.createInternal(content, nowNanos, deadlineNanos - nowNanos, callback));
+  }
+
+  /** Returns {@code SequencerStatus.sentClock}. */
+  public long computeSentClock(long nowNanos) {
+    long unstampedClock =
+        Math.min(
+            admission.getOldestFloor(),
+            clockQuorum.predictLowestFloor(nowNanos) - STAMP_RANGE_NANOS);
+    long unsentStamp =
+        Math.min(commitWait.getLowestWaitingStamp(), commitWait.getLowestUnflushedStamp());
+    return Math.min(unstampedClock, unsentStamp - 1);
+  }
+
   /** See {@code Replica.isOverloadedByWrites}. Thread-safe. */
   public boolean isOverloaded() {
     return admittedBytes.get() > MAX_ADMITTED_BYTES / 2;
@@ -247,15 +277,34 @@ public final class WriteCoordinator {
     return refusal != null;
   }
 
-  private @Nullable String findRefusal(WriteRequest request, long nowNanos) {
+  /**
+   * Says why this replica coordinates no request from {@code submitNanos}, or returns null. A voter
+   * may need a rewrite before it can serve.
+   */
+  public @Nullable String findReplicaRefusal(long submitNanos, boolean isRewrite, long nowNanos) {
     if (local.config.isReadReplica()) {
       return "a read replica coordinates no write";
     }
-    if (local.getState() != ReplicaState.SERVING) {
+    if (isRewrite ? !local.isVoting() : local.getState() != ReplicaState.SERVING) {
       return "the replica is not serving";
     }
-    if (request.submitNanos < refuseUntilNanos) {
+    if (submitNanos < refuseUntilNanos) {
       return "the node was paused";
+    }
+    int voterCount = 1 + peers.countReachableVoters(nowNanos);
+    if (voterCount < local.config.writeQuorum()) {
+      return "only %d of write_quorum %d replicas are reachable"
+          .formatted(voterCount, local.config.writeQuorum());
+    }
+
+    return null;
+  }
+
+  private @Nullable String findRefusal(WriteRequest request, long nowNanos) {
+    boolean isRewrite = request.content instanceof WriteRequest.Stamps stamps && stamps.isRewrite();
+    String refusal = findReplicaRefusal(request.submitNanos, isRewrite, nowNanos);
+    if (refusal != null) {
+      return refusal;
     }
     if (nowNanos >= request.deadlineNanos) {
       return "the deadline passed before the write was accepted";
@@ -269,12 +318,6 @@ public final class WriteCoordinator {
         > Math.max(MIN_REFUSED_FLUSH_WAIT_NANOS, allowedWaitNanos)) {
       return ErrorDetails.SLOW_DISK_PREFIX + "too slow for the write's deadline";
     }
-    int voterCount = 1 + peers.countReachableVoters(nowNanos);
-    if (voterCount < local.config.writeQuorum()) {
-      return "only %d of write_quorum %d replicas are reachable"
-          .formatted(voterCount, local.config.writeQuorum());
-    }
-
     return null;
   }
 

@@ -31,11 +31,16 @@ final class WriteRequest {
 
   record Batch(RowBatch rows) implements Content {}
 
+  /** Writes nothing. See {@link WriteCoordinator#reserveStamps}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Stamps(byte[] key, int count, int resultBytes, boolean isRewrite) implements Content {}
+
   /** Null once stamped or refused, since timers and queues may keep this object for longer. */
   @Nullable Content content;
 
   final int sizeBytes;
   final boolean bulk;
+  final boolean onlyReservesStamps;
   private final boolean backfill;
   private final RowAttributes attributes;
   private final long ttlMillis;
@@ -73,6 +78,7 @@ final class WriteRequest {
     this.content = content;
     this.rowCount = content instanceof Batch batch ? batch.rows.getRowCount() : 1;
     this.bulk = options.bulk || content instanceof Batch;
+    this.onlyReservesStamps = content instanceof Stamps;
     this.backfill = options.backfill;
     this.attributes = options.attributes;
     this.ttlMillis = options.ttlMillis;
@@ -87,8 +93,17 @@ final class WriteRequest {
             + switch (content) {
               case SingleRow row -> row.key.length + (row.value == null ? 0 : row.value.length);
               case Batch batch -> batch.rows.getSizeBytes();
+              case Stamps stamps -> stamps.key.length + stamps.resultBytes;
             };
     this.callback = callback;
+  }
+
+  /** Creates a request of the replica itself, which no memory limit counts. */
+  static WriteRequest createInternal(
+      Content content, long submitNanos, long timeoutNanos, RequestCallback<Long> callback) {
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = timeoutNanos;
+    return new WriteRequest(content, options, submitNanos, new AtomicLong(), callback);
   }
 
   int getRowCount() {
@@ -102,6 +117,9 @@ final class WriteRequest {
     content = null;
     return switch (rows) {
       case SingleRow row -> new Entry(row.key, row.value, version, computeAttributes(stamp));
+      case Stamps stamps ->
+          new Entry(
+              stamps.key, null, version + (Versions.REPLICA_INDEX_MASK + 1) * (stamps.count - 1));
       case Batch batch -> new EntryBatch(batch.rows, stagingId, version);
     };
   }
@@ -163,6 +181,12 @@ final class WriteRequest {
     RequestCallback<Long> receiver = takeCallback();
     if (receiver != null) {
       receiver.onSuccess(version);
+    }
+  }
+
+  void reportAcknowledgementTime(long dueNanos) {
+    if (callback != null) {
+      callback.observeAcknowledgementTime(dueNanos);
     }
   }
 

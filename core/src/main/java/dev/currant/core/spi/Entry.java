@@ -3,6 +3,7 @@ package dev.currant.core.spi;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class Entry implements Payload {
   private final long version;
   private final int slot;
   private final RowAttributes attributes;
+  private final boolean isReservation;
 
   /** A null {@code value} makes a tombstone. */
   public Entry(byte[] key, byte @Nullable [] value, long version) {
@@ -32,6 +34,17 @@ public final class Entry implements Payload {
   }
 
   Entry(byte[] key, byte @Nullable [] value, long version, RowAttributes attributes, int slot) {
+    this(key, value, version, attributes, slot, /* isReservation= */ false);
+  }
+
+  private Entry(
+      byte[] key,
+      byte @Nullable [] value,
+      long version,
+      RowAttributes attributes,
+      int slot,
+      boolean isReservation) {
+    this.isReservation = isReservation;
     this.attributes = attributes;
     this.key = key;
     this.value = value;
@@ -42,6 +55,19 @@ public final class Entry implements Payload {
   /** Creates a row that records a step of a slot move. It is logged, but is in no row store. */
   public static Entry createControl(byte[] value, long version) {
     return new Entry(CONTROL_KEY, value, version);
+  }
+
+  /**
+   * Creates the log record of a voter's reservation of {@code key} for the result at {@code
+   * version}. It is logged as pending, and never becomes a row.
+   */
+  public static Entry createReservation(byte[] key, long version) {
+    return new Entry(
+        key, null, version, RowAttributes.NONE, Slots.computeSlot(key), /* isReservation= */ true);
+  }
+
+  public boolean isReservation() {
+    return isReservation;
   }
 
   @Override
@@ -88,6 +114,11 @@ public final class Entry implements Payload {
   @Override
   public int getEntrySlot(int index) {
     return slot;
+  }
+
+  @Override
+  public ByteBuffer wrapEntryKey(int index) {
+    return ByteBuffer.wrap(key);
   }
 
   @Override

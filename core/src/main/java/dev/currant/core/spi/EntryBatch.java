@@ -2,6 +2,7 @@ package dev.currant.core.spi;
 
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Versions;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +72,11 @@ public final class EntryBatch implements Payload {
   @Override
   public int getEntrySlot(int index) {
     return rows.getSlot(index);
+  }
+
+  @Override
+  public ByteBuffer wrapEntryKey(int index) {
+    return ByteBuffer.wrap(rows.getBytes(), rows.getKeyOffset(index), rows.getKeyLength(index));
   }
 
   @Override

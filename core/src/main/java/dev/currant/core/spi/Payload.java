@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -30,6 +31,9 @@ public sealed interface Payload permits Entry, EntryBatch {
     }
     return false;
   }
+
+  /** Returns a view of the entry's key. */
+  ByteBuffer wrapEntryKey(int index);
 
   /** Returns the hash by which leases list the entry's key. */
   long hashEntryKey(int index);

@@ -31,23 +31,29 @@ public class Row {
   /** Set by the reader. Disk reads with different ids take turns. */
   public long clientId;
 
-  /** The flags of {@link RowHeader}. The next two fields are valid only with their flags. */
+  /** The flags of {@link RowHeader}. The next three fields are valid only with their flags. */
   private int headerFlags;
 
   private long deadlineMillis;
   private long sequence;
+  private long originalVersion;
 
   /** A store sets the attributes before it calls {@link #reserveValue}. */
   public final void setAttributes(RowAttributes attributes) {
     setAttributes(
-        RowHeader.computeFlags(attributes), attributes.deadlineMillis(), attributes.sequence());
+        RowHeader.computeFlags(attributes),
+        attributes.deadlineMillis(),
+        attributes.sequence(),
+        attributes.originalVersion());
   }
 
   /** As the other overload, from the flags and fields of a {@link RowHeader}. */
-  public final void setAttributes(int flags, long newDeadlineMillis, long newSequence) {
+  public final void setAttributes(
+      int flags, long newDeadlineMillis, long newSequence, long newOriginalVersion) {
     headerFlags = flags;
     deadlineMillis = newDeadlineMillis;
     sequence = newSequence;
+    originalVersion = newOriginalVersion;
   }
 
   public final void clearAttributes() {
@@ -59,7 +65,14 @@ public class Row {
     return isPlain()
         ? RowAttributes.NONE
         : new RowAttributes(
-            isResult(), isHash(), getDeadlineMillis(), isDeadlineFinal(), getSequence());
+            isResult(),
+            isHash(),
+            getDeadlineMillis(),
+            isDeadlineFinal(),
+            getSequence(),
+            (headerFlags & RowHeader.REWRITE) == 0
+                ? RowAttributes.NO_ORIGINAL_VERSION
+                : originalVersion);
   }
 
   public final boolean isPlain() {

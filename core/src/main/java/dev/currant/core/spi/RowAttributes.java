@@ -11,15 +11,38 @@ import java.util.concurrent.TimeUnit;
  * @param isDeadlineFinal whether no atomic update can change the row before its deadline, so that
  *     each copy may report the expiry without another write
  * @param sequence the client's {@code SEQUENCE} number, or {@link #NO_SEQUENCE}
+ * @param originalVersion on a rewrite, the version that the key got from its last write or update;
+ *     otherwise {@link #NO_ORIGINAL_VERSION}
  */
 public record RowAttributes(
-    boolean isResult, boolean isHash, long deadlineMillis, boolean isDeadlineFinal, long sequence) {
+    boolean isResult,
+    boolean isHash,
+    long deadlineMillis,
+    boolean isDeadlineFinal,
+    long sequence,
+    long originalVersion) {
   public static final long NO_DEADLINE = 0;
   public static final long NO_SEQUENCE = -1;
+  public static final long NO_ORIGINAL_VERSION = -1;
 
   /** The attributes of a plain row, the only kind that release 0.2.0 reads. */
   public static final RowAttributes NONE =
       new RowAttributes(false, false, NO_DEADLINE, false, NO_SEQUENCE);
+
+  /** Creates the attributes of a row that is no rewrite. */
+  public RowAttributes(
+      boolean isResult,
+      boolean isHash,
+      long deadlineMillis,
+      boolean isDeadlineFinal,
+      long sequence) {
+    this(isResult, isHash, deadlineMillis, isDeadlineFinal, sequence, NO_ORIGINAL_VERSION);
+  }
+
+  /** Returns whether the row is a result to which no client's update was applied. */
+  public boolean isRewrite() {
+    return originalVersion != NO_ORIGINAL_VERSION;
+  }
 
   public boolean isPlain() {
     return !isResult && !isHash && !hasDeadline() && !hasSequence();
@@ -49,23 +72,32 @@ public record RowAttributes(
   }
 
   public RowAttributes withResult(boolean result) {
-    return new RowAttributes(result, isHash, deadlineMillis, isDeadlineFinal, sequence);
+    return new RowAttributes(
+        result,
+        isHash,
+        deadlineMillis,
+        isDeadlineFinal,
+        sequence,
+        result ? originalVersion : NO_ORIGINAL_VERSION);
   }
 
   public RowAttributes withHash(boolean hash) {
-    return new RowAttributes(isResult, hash, deadlineMillis, isDeadlineFinal, sequence);
+    return new RowAttributes(
+        isResult, hash, deadlineMillis, isDeadlineFinal, sequence, originalVersion);
   }
 
   /** The new deadline is not final. */
   public RowAttributes withDeadline(long newDeadlineMillis) {
-    return new RowAttributes(isResult, isHash, newDeadlineMillis, false, sequence);
+    return new RowAttributes(isResult, isHash, newDeadlineMillis, false, sequence, originalVersion);
   }
 
   public RowAttributes withFinalDeadline() {
-    return new RowAttributes(isResult, isHash, deadlineMillis, hasDeadline(), sequence);
+    return new RowAttributes(
+        isResult, isHash, deadlineMillis, hasDeadline(), sequence, originalVersion);
   }
 
   public RowAttributes withSequence(long newSequence) {
-    return new RowAttributes(isResult, isHash, deadlineMillis, isDeadlineFinal, newSequence);
+    return new RowAttributes(
+        isResult, isHash, deadlineMillis, isDeadlineFinal, newSequence, originalVersion);
   }
 }

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The encoding of {@link RowAttributes}: a byte of flags, and then one big-endian field for each
- * flag that has one, in the order of the flags. A plain row has no header. The flags 64 and 128 are
- * unassigned, and decoders refuse them.
+ * flag that has one, in the order of the flags. A plain row has no header. The flag 128 is
+ * unassigned, and decoders refuse it.
  */
 public final class RowHeader {
   public static final int TOMBSTONE = 1;
@@ -19,9 +19,12 @@ public final class RowHeader {
   /** The field is the sequence number: 8 bytes. */
   public static final int HAS_SEQUENCE = 32;
 
+  /** The field is the original version: 8 bytes. */
+  public static final int REWRITE = 64;
+
   public static final int DEADLINE_OFFSET = 1;
 
-  private static final int ALL_FLAGS = 2 * HAS_SEQUENCE - 1;
+  private static final int ALL_FLAGS = 2 * REWRITE - 1;
 
   public static final int MAX_BYTES = computeSize(ALL_FLAGS);
 
@@ -33,7 +36,8 @@ public final class RowHeader {
         | (attributes.isHash() ? HASH : 0)
         | (attributes.isDeadlineFinal() ? FINAL_DEADLINE : 0)
         | (attributes.hasDeadline() ? HAS_DEADLINE : 0)
-        | (attributes.hasSequence() ? HAS_SEQUENCE : 0);
+        | (attributes.hasSequence() ? HAS_SEQUENCE : 0)
+        | (attributes.isRewrite() ? REWRITE : 0);
   }
 
   public static int computeSequenceOffset(int flags) {
@@ -41,6 +45,10 @@ public final class RowHeader {
   }
 
   public static int computeSize(int flags) {
+    return computeOriginalVersionOffset(flags) + ((flags & REWRITE) == 0 ? 0 : Long.BYTES);
+  }
+
+  public static int computeOriginalVersionOffset(int flags) {
     return computeSequenceOffset(flags) + ((flags & HAS_SEQUENCE) == 0 ? 0 : Long.BYTES);
   }
 
@@ -56,6 +64,9 @@ public final class RowHeader {
     }
     if (attributes.hasSequence()) {
       target.putLong(attributes.sequence());
+    }
+    if (attributes.isRewrite()) {
+      target.putLong(attributes.originalVersion());
     }
   }
 
@@ -80,6 +91,7 @@ public final class RowHeader {
         (flags & HASH) != 0,
         deadlineMillis,
         (flags & FINAL_DEADLINE) != 0,
-        sequence);
+        sequence,
+        (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong());
   }
 }

@@ -1,6 +1,5 @@
 package dev.currant.core.stream;
 
-import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
@@ -176,7 +175,7 @@ public final class StreamReceiver {
       return false;
     }
     int recordBytes = partialRecords.getInt(start);
-    if (recordBytes <= 0 || recordBytes > EntryRecord.MAX_ENCODED_BYTES) {
+    if (recordBytes <= 0 || recordBytes > StreamRecord.MAX_ENCODED_BYTES) {
       throw new IllegalStateException("stream record length " + recordBytes + " is out of range");
     }
     return end - start - Integer.BYTES >= recordBytes;

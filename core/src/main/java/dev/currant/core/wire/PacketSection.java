@@ -9,6 +9,7 @@ public sealed interface PacketSection
     permits HoldReport,
         PeerStatus,
         PurgeStep,
+        SequencerStatus,
         StreamAck,
         Watermark,
         PacketSection.Segment,
@@ -57,6 +58,7 @@ public sealed interface PacketSection
           switch (Section.decodeSection(buffer.get())) {
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
+            case SEQUENCER_STATUS -> SequencerStatus.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);

@@ -13,6 +13,7 @@ public enum Section {
   PURGE_STEP(7),
   /** As {@link #SEGMENT}, with the XOR of that segment and two earlier ones. */
   SEGMENT_PARITY(8),
+  SEQUENCER_STATUS(16),
   HOLD_REPORT(9);
 
   private static final Section[] SECTIONS = values();

@@ -4,7 +4,19 @@ import java.nio.ByteBuffer;
 
 /** One record of a stream. Its first byte tells the kinds apart. */
 public sealed interface StreamRecord
-    permits EntryRecord, HoldRecord, StagedRecord, BatchReference, ReservationConflict {
+    permits EntryRecord,
+        HoldRecord,
+        StagedRecord,
+        BatchReference,
+        ReservationConflict,
+        ReservationRecord,
+        GrantRecord,
+        DiscardRecord,
+        AttemptRecord,
+        OutcomeRecord,
+        ReceiptRecord {
+  int MAX_ENCODED_BYTES = 8 << 20;
+
   int getEncodedBytes();
 
   void encodeTo(ByteBuffer buffer);
@@ -15,6 +27,12 @@ public sealed interface StreamRecord
       case StagedRecord.TAG -> StagedRecord.decodeFrom(buffer);
       case BatchReference.TAG -> BatchReference.decodeFrom(buffer);
       case ReservationConflict.TAG -> ReservationConflict.decodeFrom(buffer);
+      case ReservationRecord.TAG -> ReservationRecord.decodeFrom(buffer);
+      case GrantRecord.TAG -> GrantRecord.decodeFrom(buffer);
+      case DiscardRecord.TAG -> DiscardRecord.decodeFrom(buffer);
+      case AttemptRecord.TAG -> AttemptRecord.decodeFrom(buffer);
+      case OutcomeRecord.TAG -> OutcomeRecord.decodeFrom(buffer);
+      case ReceiptRecord.TAG -> ReceiptRecord.decodeFrom(buffer);
       default -> EntryRecord.decodeFrom(buffer);
     };
   }

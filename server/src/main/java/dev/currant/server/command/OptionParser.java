@@ -128,7 +128,10 @@ final class OptionParser {
       requireValue(index);
     }
     switch (option) {
-      case QUORUM -> settings.options.quorum = true;
+      case QUORUM -> {
+        settings.options.quorum = true;
+        settings.options.awaitsOwnWrites = true;
+      }
       case LOCAL -> settings.local = true;
       case MONOTONIC -> settings.monotonic = true;
       case TOKENLESS -> setTokenless(Long.MAX_VALUE);

@@ -140,7 +140,8 @@ final class CacheRecords {
     row.setAttributes(
         flags,
         memory.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)));
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)),
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)));
     return RowHeader.computeSize(flags);
   }
 

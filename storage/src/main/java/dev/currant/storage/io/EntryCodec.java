@@ -13,6 +13,9 @@ import java.util.List;
 public final class EntryCodec {
   private static final int HEADER_BYTES = Short.BYTES + Integer.BYTES + Long.BYTES;
 
+  /** A bit of the key length. Only the log's pending entries have it. */
+  private static final int RESERVATION = 1 << 14;
+
   private EntryCodec() {}
 
   public static int computeSize(List<? extends Payload> payloads) {
@@ -52,7 +55,7 @@ public final class EntryCodec {
 
   public static void writeEntry(Entry entry, ByteBuffer target) {
 
-    target.putShort((short) entry.getKey().length);
+    target.putShort((short) (entry.getKey().length | (entry.isReservation() ? RESERVATION : 0)));
     target.putInt(RowBody.computeDescriptor(entry));
     target.putLong(entry.getVersion()).put(entry.getKey());
     RowBody.writeBody(entry, target);
@@ -61,7 +64,9 @@ public final class EntryCodec {
   /** Returns the encoded size of the entry at the position of {@code source}. */
   public static int peekSize(ByteBuffer source) {
     int descriptor = source.getInt(source.position() + Short.BYTES);
-    return HEADER_BYTES + source.getShort(source.position()) + RowBody.getSize(descriptor);
+    return HEADER_BYTES
+        + (source.getShort(source.position()) & ~RESERVATION)
+        + RowBody.getSize(descriptor);
   }
 
   /** Consumes all of {@code source}. */
@@ -77,7 +82,8 @@ public final class EntryCodec {
     if (source.remaining() < HEADER_BYTES) {
       throw new CorruptDataException("entry header has only " + source.remaining() + " bytes");
     }
-    int keyLength = Short.toUnsignedInt(source.getShort());
+    int keyField = Short.toUnsignedInt(source.getShort());
+    int keyLength = keyField & ~RESERVATION;
     int descriptor = source.getInt();
     long version = source.getLong();
     if (keyLength > Entry.CONTROL_KEY_BYTES || keyLength > source.remaining()) {
@@ -86,7 +92,8 @@ public final class EntryCodec {
     byte[] key = new byte[keyLength];
     source.get(key);
     try {
-      return RowBody.readEntry(key, version, descriptor, source);
+      Entry entry = RowBody.readEntry(key, version, descriptor, source);
+      return (keyField & RESERVATION) == 0 ? entry : Entry.createReservation(key, version);
     } catch (IllegalArgumentException error) {
       throw new CorruptDataException("entry is invalid: " + error.getMessage());
     }

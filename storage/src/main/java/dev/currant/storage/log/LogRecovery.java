@@ -62,9 +62,9 @@ public final class LogRecovery {
     }
   }
 
-  private record EntryId(ByteBuffer key, long version) {
+  private record EntryId(ByteBuffer key, long version, boolean isReservation) {
     EntryId(Entry entry) {
-      this(ByteBuffer.wrap(entry.getKey()), entry.getVersion());
+      this(ByteBuffer.wrap(entry.getKey()), entry.getVersion(), entry.isReservation());
     }
   }
 
@@ -305,9 +305,17 @@ public final class LogRecovery {
 
   private void removePendingEntries(List<Entry> entries, Map<EntryId, Entry> pendingEntries) {
     for (Entry entry : entries) {
-      if (!pendingEntries.isEmpty() && pendingEntries.remove(new EntryId(entry)) != null) {
-        pendingBytes -= computeHeapBytes(entry);
+      removePendingEntry(entry, pendingEntries);
+      if (entry.isResult()) {
+        removePendingEntry(
+            Entry.createReservation(entry.getKey(), entry.getVersion()), pendingEntries);
       }
+    }
+  }
+
+  private void removePendingEntry(Entry entry, Map<EntryId, Entry> pendingEntries) {
+    if (!pendingEntries.isEmpty() && pendingEntries.remove(new EntryId(entry)) != null) {
+      pendingBytes -= computeHeapBytes(entry);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.ConditionalWorkload;
 import dev.currant.simulation.client.FinalProbes;
+import dev.currant.simulation.client.UpdateWorkload;
 import dev.currant.simulation.client.Workload;
 import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
@@ -84,6 +85,7 @@ public final class Simulation {
       simulation.runEvents();
       simulation.checkHistory();
       simulation.clients.getWriteOrderCheck().checkAllWrites();
+      simulation.clients.getUpdateCheck().checkAllKeys();
       simulation.diskCopyCheck.checkAllKeys();
       simulation.availabilityCheck.checkSuccessRate();
     } catch (Violation violation) {
@@ -108,6 +110,9 @@ public final class Simulation {
     }
     if (scenario.conditionalKeyCount > 0) {
       new ConditionalWorkload(shard, clients).scheduleTraffic();
+    }
+    if (scenario.updateTraffic.keyCount() > 0) {
+      new UpdateWorkload(shard, clients).scheduleTraffic();
     }
     if (scenario.cachedCallsPerSecond > 0) {
       new CachingWorkload(shard, clients).scheduleTraffic();

@@ -16,7 +16,7 @@ public final class ConvergenceCheck {
 
   /** Describes the first key that differs or is behind an exposed version, if there is one. */
   public static Optional<String> findDivergence(Shard shard, DiskCopyCheck diskCopyCheck) {
-    for (int keyIndex = 0; keyIndex < shard.getScenario().keyCount; keyIndex++) {
+    for (int keyIndex = 0; keyIndex < shard.getScenario().getTotalKeyCount(); keyIndex++) {
       Shard owner = shard.getCluster().getOwner(keyIndex);
       Entry firstRow = getVisibleRow(owner.getNode(0), keyIndex);
       long expectedVersion =
@@ -36,7 +36,9 @@ public final class ConvergenceCheck {
 
   /** Names a node that still holds a row of another shard's slot. */
   public static Optional<String> findLeftoverRow(Cluster cluster) {
-    for (int keyIndex = 0; keyIndex < cluster.getShard(0).getScenario().keyCount; keyIndex++) {
+    for (int keyIndex = 0;
+        keyIndex < cluster.getShard(0).getScenario().getTotalKeyCount();
+        keyIndex++) {
       List<Node> owners = cluster.getOwner(keyIndex).getNodes();
       for (Node node : cluster.listNodes()) {
         NodeProcess process = node.getProcess();

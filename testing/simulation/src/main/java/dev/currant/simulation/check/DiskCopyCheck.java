@@ -30,7 +30,7 @@ public final class DiskCopyCheck {
 
   public DiskCopyCheck(Shard shard) {
     this.shard = shard;
-    this.exposedVersions = new long[shard.getScenario().keyCount];
+    this.exposedVersions = new long[shard.getScenario().getTotalKeyCount()];
   }
 
   /** Checks a version at the moment at which a node acknowledges it or returns it from a read. */

@@ -2,6 +2,11 @@ package dev.currant.simulation.client;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.core.update.Expiry;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.history.Operation;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
@@ -9,6 +14,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.check.LinearizabilityCheck.Position;
+import dev.currant.simulation.check.UpdateCheck;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.Durations;
 import java.util.Locale;
@@ -35,6 +41,11 @@ final class Call extends RecordedCall {
   int batchId = NO_BATCH;
   boolean isBackfill;
   long maxReplacedVersion = Versions.MAX_VERSION;
+
+  /** If set, the write is an atomic update. {@link #expectedId} is the operand of {@code EQUAL}. */
+  Update.@Nullable Condition condition;
+
+  int expectedId = ReadRecord.MISSING_VALUE;
   Consumer<Call> completionListener = _ -> {};
 
   // Clients.sendCall sets these.
@@ -47,6 +58,8 @@ final class Call extends RecordedCall {
 
   // The reply sets these.
   long replySessionClock;
+  int observedId = UpdateCheck.NO_OBSERVATION;
+  boolean isSkipped;
   String errorMessage = "";
 
   /** Creates a call from the client of a region to the node of the same region. */
@@ -63,6 +76,33 @@ final class Call extends RecordedCall {
   }
 
   @Override
+  public @Nullable Update getUpdate() {
+    if (condition == null) {
+      return null;
+    }
+    byte[] expectedValue =
+        expectedId < 0 || condition != Update.Condition.EQUAL
+            ? null
+            : clients.getWrittenValues().getValue(expectedId);
+    return new Update.Replace(
+        getValue(),
+        condition == Update.Condition.EQUAL && expectedValue == null
+            ? Update.Condition.ABSENT
+            : condition,
+        expectedValue,
+        /* returnsValue= */ true,
+        Expiry.NONE);
+  }
+
+  @Override
+  public void receiveUpdateReply(UpdateReply reply) {
+    Row row = new Row();
+    row.copyFrom(new Entry(new byte[0], reply.value(), reply.version()));
+    observedId = clients.getWrittenValues().identifyValue(keyIndex, row);
+    isSkipped = !reply.isApplied();
+  }
+
+  @Override
   public long getClientClockNanos() {
     return clientClockNanos;
   }
@@ -76,6 +116,7 @@ final class Call extends RecordedCall {
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
     options.quorum = mode != ReadRecord.Mode.DYNAMIC;
+    options.awaitsOwnWrites = options.quorum;
     options.tokenless = isTokenless;
     options.backfill = isBackfill;
     options.maxReplacedVersion = maxReplacedVersion;
@@ -117,6 +158,36 @@ final class Call extends RecordedCall {
     addRecord(history, receivedNanos, sessionId, isWrite && getValue() == null);
   }
 
+  UpdateCheck.Operation describeOperation(long receivedNanos, boolean isWithinTimingAssumption) {
+    UpdateCheck.Kind kind;
+    if (isWrite) {
+      kind = condition == null ? UpdateCheck.Kind.WRITE : UpdateCheck.Kind.UPDATE;
+    } else if (mode != ReadRecord.Mode.DYNAMIC) {
+      kind = UpdateCheck.Kind.QUORUM_READ;
+    } else {
+      kind =
+          confidence == 1 && isWithinTimingAssumption
+              ? UpdateCheck.Kind.PROVEN_READ
+              : UpdateCheck.Kind.ESTIMATED_READ;
+    }
+    UpdateCheck.Effect effect = UpdateCheck.Effect.NONE;
+    if (errorCode == ErrorCode.UNKNOWN) {
+      effect = UpdateCheck.Effect.UNKNOWN;
+    } else if (isWrite && hasSucceeded() && !isSkipped) {
+      effect = UpdateCheck.Effect.APPLIED;
+    }
+    return new UpdateCheck.Operation(
+        kind,
+        keyIndex,
+        session == null ? UpdateCheck.NO_SESSION : session.id(),
+        sentNanos,
+        receivedNanos,
+        effect,
+        isWrite && getValue() != null ? writeId : ReadRecord.MISSING_VALUE,
+        !isWrite && hasSucceeded() ? writeId : observedId,
+        version);
+  }
+
   @Override
   public String toString() {
     return String.format(
@@ -125,7 +196,8 @@ final class Call extends RecordedCall {
         isBackfill
             ? "backfill"
             : isWrite
-                ? (batchId == NO_BATCH ? "write" : "batched write")
+                ? (batchId == NO_BATCH ? "" : "batched ")
+                    + (condition == null ? "write" : condition + " update")
                 : mode + " read at p=" + confidence,
         keyIndex,
         regionIndex,

@@ -9,6 +9,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.LinearizabilityCheck;
+import dev.currant.simulation.check.UpdateCheck;
 import dev.currant.simulation.check.WriteOrderCheck;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
@@ -38,6 +39,7 @@ public final class Clients {
   private final AvailabilityCheck availabilityCheck;
   private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
   private final WriteOrderCheck writeOrderCheck = new WriteOrderCheck();
+  private final UpdateCheck updateCheck = new UpdateCheck();
   private final WrittenValues writtenValues;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
@@ -136,7 +138,9 @@ public final class Clients {
 
   /** Called on the node, at the moment at which it replies. */
   void transmitReply(Call call) {
-    recordWriteOrder(call);
+    if (!hasUpdatedKey(call)) {
+      recordWriteOrder(call);
+    }
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
       if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {
@@ -178,12 +182,22 @@ public final class Clients {
 
   /** An estimate may be stale. A plain {@code GET} has confidence 1, and so gets none. */
   private static void checkLinearizability(Call call) {
-    if (call.isWrite) {
+    if (call.isSkipped) {
+      LinearizabilityCheck.checkRead(
+          call.startPosition, call.version, call.observedId != ReadRecord.MISSING_VALUE, call);
+    } else if (call.isWrite) {
       LinearizabilityCheck.checkWrite(call.startPosition, call.version, call);
     } else if (call.isTokenless && (call.confidence == 1 || call.path != ReadPath.ESTIMATE)) {
       LinearizabilityCheck.checkRead(
           call.startPosition, call.version, call.writeId != ReadRecord.MISSING_VALUE, call);
     }
+  }
+
+  /**
+   * A rewrite gives a value of such a key a second version, which only {@link UpdateCheck} allows.
+   */
+  private boolean hasUpdatedKey(Call call) {
+    return call.keyIndex >= shard.getScenario().keyCount;
   }
 
   private void recordWriteOrder(Call call) {
@@ -243,7 +257,13 @@ public final class Clients {
 
   void finishCall(Call call) {
     openCallCount--;
-    call.recordOperation(history, context.getNowNanos());
+    if (hasUpdatedKey(call)) {
+      updateCheck.addOperation(
+          call.describeOperation(
+              context.getNowNanos(), shard.getScenario().isWithinTimingAssumption()));
+    } else {
+      call.recordOperation(history, context.getNowNanos());
+    }
     context.trace().recordValue(call.version ^ call.replySessionClock);
     if (context.trace().isLogging()) {
       context.trace().logLine(call.toString());
@@ -317,6 +337,10 @@ public final class Clients {
 
   public WriteOrderCheck getWriteOrderCheck() {
     return writeOrderCheck;
+  }
+
+  public UpdateCheck getUpdateCheck() {
+    return updateCheck;
   }
 
   public OperationBuffer getHistory() {

@@ -1,5 +1,6 @@
 package dev.currant.simulation.client;
 
+import dev.currant.core.update.Update;
 import dev.currant.history.ReadRecord;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.node.Node;
@@ -7,6 +8,7 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The calls after the last fault. A call that fails is replaced by a new one. */
 public final class FinalProbes {
@@ -23,14 +25,26 @@ public final class FinalProbes {
     this.clients = clients;
   }
 
-  /** Sends a write to every voter, and a read at confidence 1 to every node. */
+  /**
+   * Sends a write and an update of each updated key to every voter, and a read at confidence 1 to
+   * every node.
+   */
   public void probeEveryNode() {
     for (Node node : shard.getNodes()) {
       if (!shard.getScenario().isReadReplica(node.getIndex())) {
         startProbe(0, () -> createProbe(true, node.getIndex()));
+        IntStream.range(shard.getScenario().keyCount, shard.getScenario().getTotalKeyCount())
+            .forEach(keyIndex -> startProbe(0, () -> createUpdateProbe(keyIndex, node.getIndex())));
       }
       startProbe(0, () -> createProbe(false, node.getIndex()));
     }
+  }
+
+  private Call createUpdateProbe(int keyIndex, int voterIndex) {
+    Call call = new Call(clients, true, keyIndex, voterIndex);
+    call.condition = Update.Condition.ALWAYS;
+    call.timeoutNanos = UpdateWorkload.LONG_TIMEOUT_NANOS;
+    return call;
   }
 
   private Call createProbe(boolean isWrite, int nodeIndex) {
@@ -42,7 +56,7 @@ public final class FinalProbes {
 
   /** Reads, by quorum, every key of which a client has seen a version. */
   public void readWrittenKeys(DiskCopyCheck diskCopyCheck) {
-    for (int index = 0; index < shard.getScenario().keyCount; index++) {
+    for (int index = 0; index < shard.getScenario().getTotalKeyCount(); index++) {
       int keyIndex = index;
       if (diskCopyCheck.getExposedVersion(keyIndex) != 0) {
         startProbe(openProbeCount * FINAL_READ_INTERVAL_NANOS, () -> createFinalRead(keyIndex));

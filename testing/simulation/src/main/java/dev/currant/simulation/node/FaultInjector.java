@@ -71,7 +71,7 @@ public final class FaultInjector {
       }
       case REBOOT -> rebootMachine(node, fault);
       case POWER_LOSS -> shard.getNodes().forEach(eachNode -> rebootMachine(eachNode, fault));
-      case EMPTY_DISK -> replaceDisk(fault, new Disk(shard.getScenario().keyCount));
+      case EMPTY_DISK -> replaceDisk(fault, new Disk(shard.getScenario().getTotalKeyCount()));
       default -> {
         if (process != null) {
           startProcessFault(fault, node, process);

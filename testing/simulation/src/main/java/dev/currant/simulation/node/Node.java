@@ -31,7 +31,7 @@ public final class Node {
     this.context = shard.getContext();
     this.index = index;
     this.clock = new MachineClock(context, shard.getScenario().wallSkewNanos[index]);
-    this.disk = new Disk(shard.getScenario().keyCount);
+    this.disk = new Disk(shard.getScenario().getTotalKeyCount());
     scheduleStart();
   }
 

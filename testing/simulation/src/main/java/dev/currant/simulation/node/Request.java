@@ -2,6 +2,8 @@ package dev.currant.simulation.node;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ public interface Request {
   /** Returns the value of a write, or null for a delete. */
   byte @Nullable [] getValue();
 
+  /** Returns null unless the write is an atomic update. Updates with one batch id form a group. */
+  default @Nullable Update getUpdate() {
+    return null;
+  }
+
   /** Returns the client's clock at sending, or {@link #NO_CLIENT_CLOCK}. */
   long getClientClockNanos();
 
@@ -35,6 +42,9 @@ public interface Request {
 
   /** Must not retain {@code result}. */
   void replyToRead(ReadResult result, long sessionClock);
+
+  /** Precedes {@link #replyToWrite} for an update. */
+  default void receiveUpdateReply(UpdateReply reply) {}
 
   void replyToWrite(long version, long sessionClock);
 

@@ -150,6 +150,11 @@ public final class RequestHandler {
     if (request.isWrite() && !replica.getSlotAccess().canWrite(slot)) {
       exchange.closeExchange();
       request.replyWithError(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+    } else if (request.getUpdate() != null) {
+      batchedWrites.add(exchange);
+      if (request.getBatchId() == Request.NO_BATCH) {
+        submitBatchedRows();
+      }
     } else if (request.getBatchId() != Request.NO_BATCH) {
       while (!batchedRows.tryAddRow(key, request.getValue(), slot)) {
         submitBatchedRows();
@@ -182,6 +187,14 @@ public final class RequestHandler {
         batchedWrites.stream()
             .map(write -> write.<Long>createCallback(write.request::replyToWrite))
             .toList();
+    if (batchedWrites.getFirst().request.getUpdate() != null) {
+      UpdateGroup group =
+          new UpdateGroup(batchedWrites.stream().map(write -> write.request).toList(), callbacks);
+      replica.submitUpdates(
+          keySpace.getKey(group.getKeyIndex()), group.listUpdates(), options, group);
+      batchedWrites.clear();
+      return;
+    }
     replica.submitBatch(
         batchedRows,
         options,

@@ -113,6 +113,8 @@ public final class Scenario {
   /** The number of keys, at the end of the key space, on which conditional writes race others. */
   public int conditionalKeyCount;
 
+  public UpdateTraffic updateTraffic = UpdateTraffic.NONE;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
@@ -215,6 +217,10 @@ public final class Scenario {
         purgePolicy);
   }
 
+  public int getTotalKeyCount() {
+    return keyCount + updateTraffic.keyCount();
+  }
+
   public long getFaultsEndNanos() {
     return faults.stream().mapToLong(Fault::getEndNanos).max().orElse(0);
   }
@@ -260,7 +266,7 @@ public final class Scenario {
         "keyCount=%d, maxValueBytes=%d, confidences=%s, clientsSendClock=%b, meanPointsPerPreemption=%d"
             .formatted(
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
-    lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond);
+    lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond + ", " + updateTraffic);
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));

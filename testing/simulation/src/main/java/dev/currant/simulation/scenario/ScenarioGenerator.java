@@ -33,6 +33,7 @@ public final class ScenarioGenerator {
   private static final double CLOCK_PATTERN_PROBABILITY = 0.15;
   private static final double TOKENLESS_READ_PROBABILITY = 0.8;
   private static final double BUSY_PROBABILITY = 0.2;
+  private static final double UPDATE_PROBABILITY = 0.5;
   private static final double CONDITIONAL_WRITE_PROBABILITY = 0.25;
   private static final int CONDITIONAL_KEY_COUNT = 256;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
@@ -124,6 +125,13 @@ public final class ScenarioGenerator {
     if (generator.choices.drawBoolean(CONDITIONAL_WRITE_PROBABILITY)) {
       generator.scenario.conditionalKeyCount = CONDITIONAL_KEY_COUNT;
       generator.scenario.keyCount += CONDITIONAL_KEY_COUNT;
+    }
+    if (generator.choices.drawBoolean(UPDATE_PROBABILITY)) {
+      generator.scenario.updateTraffic =
+          new UpdateTraffic(
+              generator.choices.drawInt(1, 12),
+              generator.choices.drawOneOf(30, 100, 250),
+              generator.choices.drawOneOf(0, 0.05, 0.2, 0.5));
     }
     return generator.scenario;
   }

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
 public final class Disk {
-  private record EntryId(int keyIndex, long version) {
+  private record EntryId(int keyIndex, long version, boolean isReservation) {
     EntryId(Entry entry) {
-      this(KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion());
+      this(KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion(), entry.isReservation());
     }
   }
 
@@ -172,10 +172,19 @@ public final class Disk {
     return installedThrough;
   }
 
-  /** Returns whether recovery would find this version, or a higher one that is committed. */
+  /**
+   * Returns whether recovery would find this version, a higher one that is committed, or a higher
+   * result, which includes it.
+   */
   public boolean holdsVersion(int keyIndex, long version) {
     return committedRows.getVersion(keyIndex) >= version
-        || pendingEntries.containsKey(new EntryId(keyIndex, version));
+        || pendingEntries.containsKey(new EntryId(keyIndex, version, /* isReservation= */ false))
+        || pendingEntries.entrySet().stream()
+            .anyMatch(
+                pending ->
+                    pending.getKey().keyIndex() == keyIndex
+                        && pending.getKey().version() > version
+                        && pending.getValue().entry().isResult());
   }
 
   private static List<Entry> listEntries(List<? extends Payload> payloads) {

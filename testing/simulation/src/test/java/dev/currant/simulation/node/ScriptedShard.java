@@ -62,10 +62,21 @@ final class ScriptedShard {
   }
 
   void runUntil(BooleanSupplier condition) {
+    runUntil(condition, MILLISECOND);
+  }
+
+  /**
+   * As {@link #runUntil(BooleanSupplier)}, but returns before a flush that has just begun can end.
+   */
+  void runStepwiseUntil(BooleanSupplier condition) {
+    runUntil(condition, MILLISECOND / 20);
+  }
+
+  private void runUntil(BooleanSupplier condition, long stepNanos) {
     long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS;
     while (!condition.getAsBoolean()) {
       assertThat(events.getNowNanos()).as("time while waiting").isLessThan(deadlineNanos);
-      runFor(1);
+      events.runUntil(events.getNowNanos() + stepNanos);
     }
   }
 

@@ -1,0 +1,36 @@
+package dev.currant.core.sequencer;
+
+import java.util.List;
+
+/** Attempts of one key that share a version, a reservation and a result. */
+final class Batch {
+  final KeyQueue queue;
+  final List<Attempt> attempts;
+
+  /** The streams that were synchronized before the key's row was read. */
+  final SynchronizedStreams streams;
+
+  /** The last move of the key's slot at that time. */
+  final int slotEpoch;
+
+  /** At least 1 once stamps are requested, and at least the number of updates. */
+  int updateCount;
+
+  /** The number of consecutive stamps that end at {@link #version}. */
+  int stampCount;
+
+  long version;
+
+  /** When the batch stops waiting for the voters' lower writes, and later for their grants. */
+  long waitEndNanos;
+
+  int grantMask;
+  int refusalMask;
+
+  Batch(KeyQueue queue, List<Attempt> attempts, SynchronizedStreams streams, int slotEpoch) {
+    this.queue = queue;
+    this.attempts = attempts;
+    this.streams = streams;
+    this.slotEpoch = slotEpoch;
+  }
+}

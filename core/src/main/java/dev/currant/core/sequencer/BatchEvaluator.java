@@ -1,0 +1,150 @@
+package dev.currant.core.sequencer;
+
+import dev.currant.core.sequencer.ReceiptTable.Answer;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowAttributes;
+import dev.currant.core.update.KeyState;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateCodec;
+import dev.currant.core.update.UpdateEvaluator;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.core.wire.OutcomeRecord;
+import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates attempts on one base. Each change gets a version of its own, and the last that of the
+ * result.
+ */
+final class BatchEvaluator {
+  private static final long VERSION_STEP = Versions.REPLICA_INDEX_MASK + 1;
+
+  private record Evaluation(Attempt attempt, List<UpdateReply> replies) {}
+
+  private final Entry base;
+  private final long purgeBound;
+  private final long stamp;
+  private final UpdateEvaluator evaluator;
+  private long lastVersion;
+
+  /** A {@code base} without a value has at least the version {@code purgeBound}, as in a read. */
+  BatchEvaluator(Entry base, long purgeBound, long stamp) {
+    this.base = base;
+    this.purgeBound = purgeBound;
+    this.stamp = stamp;
+    this.evaluator = new UpdateEvaluator(describeState(base, purgeBound), stamp);
+    this.lastVersion = stamp;
+  }
+
+  /** Returns the stamp that leaves one version for each update, up to {@code resultVersion}. */
+  static long computeFirstStamp(List<Attempt> attempts, long resultVersion) {
+    return resultVersion - VERSION_STEP * Attempt.countUpdates(attempts);
+  }
+
+  /** Returns the replies to {@code attempt}, or null if it needs a result. Applies nothing. */
+  @Nullable List<UpdateReply> evaluateIfUnchanged(Attempt attempt) {
+    if (attempt.isRetry() || attempt.isRewrite() || evaluator.isChanged()) {
+      return null;
+    }
+    List<UpdateReply> replies = new ArrayList<>();
+    for (Update update : attempt.updates) {
+      UpdateReply reply = evaluator.evaluateIfUnchanged(update);
+      if (reply == null) {
+        return null;
+      }
+      replies.add(reply);
+    }
+    return replies;
+  }
+
+  /** Applies {@code attempts}, once. Those without an answer have been sent a failure. */
+  List<Answer> applyAttempts(List<Attempt> attempts, long resultVersion, ReceiptTable receipts) {
+    if (base.getVersion() >= lastVersion) {
+      attempts.forEach(
+          attempt -> attempt.sendRefusal("a write of the key was stamped at the same time"));
+      return List.of();
+    }
+    List<Answer> answers = new ArrayList<>(attempts.size());
+    List<Evaluation> evaluations = new ArrayList<>(attempts.size());
+    for (Attempt attempt : selectUnappliedAttempts(attempts, receipts, answers)) {
+      List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());
+      for (Update update : attempt.updates) {
+        replies.add(evaluator.applyUpdate(update, lastVersion + VERSION_STEP));
+        lastVersion += replies.getLast().isApplied() ? VERSION_STEP : 0;
+      }
+      evaluations.add(new Evaluation(attempt, replies));
+    }
+    for (Evaluation evaluation : evaluations) {
+      evaluation.replies.replaceAll(
+          reply -> reply.version() == lastVersion ? reply.withVersion(resultVersion) : reply);
+      answers.add(new Answer(evaluation.attempt, UpdateCodec.encodeReplies(evaluation.replies)));
+    }
+    return answers;
+  }
+
+  /**
+   * Adds the retries that the base already includes to {@code answers}, with their first replies.
+   */
+  private List<Attempt> selectUnappliedAttempts(
+      List<Attempt> attempts, ReceiptTable receipts, List<Answer> answers) {
+    long minClock = Long.MAX_VALUE;
+    for (Attempt attempt : attempts) {
+      minClock =
+          attempt.isRetry() ? Math.min(minClock, attempt.record.firstAfterClock()) : minClock;
+    }
+    if (minClock > base.getVersion()) {
+      return attempts;
+    }
+    ReceiptTable.Chain chain = receipts.followChain(base.getVersion(), minClock);
+    List<Attempt> unapplied = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      byte[] replies =
+          attempt.isRetry() ? chain.repliesById().get(attempt.record.requestId()) : null;
+      if (replies != null && replies.length > 0) {
+        answers.add(new Answer(attempt, replies));
+      } else if (!attempt.isRetry()
+          || (replies == null && chain.oldestVersion() < attempt.record.firstAfterClock())) {
+        unapplied.add(attempt);
+      } else {
+        attempt.sendFailure(
+            OutcomeRecord.Kind.UNDECIDABLE,
+            /* version= */ 0,
+            "the outcome of the update's first attempt is lost");
+      }
+    }
+    return unapplied;
+  }
+
+  Entry createResult(long version) {
+    KeyState state = evaluator.getState();
+    long originalVersion =
+        base.getAttributes().isRewrite()
+            ? base.getAttributes().originalVersion()
+            : base.getVersion();
+    return new Entry(
+        base.getKey(),
+        state.value(),
+        version,
+        new RowAttributes(
+            /* isResult= */ true,
+            state.isHash(),
+            state.deadlineMillis(),
+            /* isDeadlineFinal= */ false,
+            state.sequence(),
+            lastVersion == stamp
+                ? Math.max(originalVersion, purgeBound)
+                : RowAttributes.NO_ORIGINAL_VERSION));
+  }
+
+  private static KeyState describeState(Entry row, long purgeBound) {
+    RowAttributes attributes = row.getAttributes();
+    return new KeyState(
+        row.getValue(),
+        attributes.isHash(),
+        attributes.deadlineMillis(),
+        attributes.sequence(),
+        Math.max(row.getVersion(), purgeBound));
+  }
+}

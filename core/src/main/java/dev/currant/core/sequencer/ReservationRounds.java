@@ -1,0 +1,171 @@
+package dev.currant.core.sequencer;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.Replicator;
+import dev.currant.core.sequencer.ReceiptTable.Answer;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.GrantRecord;
+import dev.currant.core.wire.ReceiptRecord;
+import dev.currant.core.wire.ReservationRecord;
+import dev.currant.protocol.ErrorCode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+
+/**
+ * Reserves a key for a batch at W voters, and then replicates the batch's result. A key has one
+ * round at a time, and the next takes all batches that are ready by then. Owned by the replica
+ * thread.
+ */
+public final class ReservationRounds {
+  private static final long CHECK_INTERVAL_NANOS = 10 * Times.MILLISECOND;
+
+  final ReceiptTable receipts = new ReceiptTable();
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final Replicator replicator;
+  private final KeyQueues queues;
+  private final UnchangedRowReader unchangedRows;
+  private final Long2ObjectLinkedOpenHashMap<Batch> batchesByVersion =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long nextCheckNanos = Times.DISTANT_PAST;
+  private long resultCount;
+
+  ReservationRounds(
+      LocalReplica local,
+      PeerSet peers,
+      Replicator replicator,
+      KeyQueues queues,
+      UnchangedRowReader unchangedRows) {
+    this.local = local;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.queues = queues;
+    this.unchangedRows = unchangedRows;
+  }
+
+  public void receiveGrant(Peer voter, GrantRecord grant, long nowNanos) {
+    Batch batch = batchesByVersion.get(grant.version());
+    if (batch != null) {
+      batch.grantMask |= grant.granted() ? 1 << voter.index : 0;
+      batch.refusalMask |= grant.granted() ? 0 : 1 << voter.index;
+      endRoundIfDecided(batch, nowNanos);
+    }
+  }
+
+  /** Returns how many results this replica has computed. */
+  public long getResultCount() {
+    return resultCount;
+  }
+
+  /** Ends the rounds that a timeout or a change of the peers has decided. */
+  void pollRounds(long nowNanos) {
+    if (nowNanos >= nextCheckNanos) {
+      nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      receipts.removeOldReceipts(local.clock.getLastClock());
+      List.copyOf(batchesByVersion.values()).forEach(batch -> endRoundIfDecided(batch, nowNanos));
+    }
+  }
+
+  /** Reserves the ready batches of {@code queue}, unless it has a round in progress. */
+  void startRound(KeyQueue queue, long nowNanos) {
+    while (!queue.isReserving && !queue.readyBatches.isEmpty()) {
+      Batch batch = queue.mergeReadyBatches();
+      batch.attempts.removeIf(attempt -> refuseIfExpired(attempt, batch.version, nowNanos));
+      if (batch.attempts.isEmpty()) {
+        queues.closeBatch(batch);
+      } else if (!requiresResult(batch)) {
+        queues.closeBatch(batch);
+        unchangedRows.answerAttempts(queue.key, queue.slot, batch.attempts, nowNanos);
+      } else if (replicator.voterRules.tryGrantReservation(
+          queue.key, batch.version, () -> sendReservation(batch), nowNanos)) {
+        queue.isReserving = true;
+        batch.waitEndNanos = Attempt.findLastDeadline(batch.attempts);
+        batchesByVersion.put(batch.version, batch);
+      } else {
+        queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "another sequencer has reserved the key");
+      }
+    }
+  }
+
+  private static boolean refuseIfExpired(Attempt attempt, long version, long nowNanos) {
+    boolean isExpired =
+        version >= attempt.record.beforeClock() || nowNanos >= attempt.deadlineNanos;
+    if (isExpired) {
+      attempt.sendRefusal("the sequencer did not stamp the update in time");
+    }
+    return isExpired;
+  }
+
+  /** A needless result would raise the key's version, and so fail the next {@code IFVERSION}. */
+  private boolean requiresResult(Batch batch) {
+    BatchEvaluator evaluator =
+        queues.createEvaluator(batch.queue.takeBase(batch.version), batch.version);
+    for (Attempt attempt : batch.attempts) {
+      if (evaluator.evaluateIfUnchanged(attempt) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Runs after the local flush, so that the key's previous result is ahead in every stream. */
+  private void sendReservation(Batch batch) {
+    if (batchesByVersion.containsKey(batch.version)) {
+      ReservationRecord record =
+          new ReservationRecord(batch.queue.key, batch.version, /* isCopy= */ false);
+      peers.forEach(peer -> peer.appendRecord(record));
+      batch.grantMask |= 1 << local.config.replicaIndex();
+      endRoundIfDecided(batch, local.getNowNanos());
+    }
+  }
+
+  private void endRoundIfDecided(Batch batch, long nowNanos) {
+    boolean isGranted = peers.isWriteQuorum(batch.streams.filterVoters(batch.grantMask));
+    if (!isGranted && nowNanos < batch.waitEndNanos && mayBeGranted(batch, nowNanos)) {
+      return;
+    }
+    batchesByVersion.remove(batch.version);
+    batch.queue.isReserving = false;
+    String refusal =
+        isGranted ? queues.findSlotRefusal(batch) : "no quorum granted the key's reservation";
+    if (refusal != null) {
+      queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, refusal);
+    } else if (local.purgeBound.tryIntroduceEntry(batch.version)) {
+      replicateResult(batch, nowNanos);
+      queues.closeBatch(batch);
+    } else {
+      queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "a purge has passed the update's version");
+    }
+    startRound(batch.queue, nowNanos);
+  }
+
+  private boolean mayBeGranted(Batch batch, long nowNanos) {
+    int voterMask = batch.grantMask | (1 << local.config.replicaIndex());
+    for (Peer peer : peers) {
+      voterMask |= peer.isReachableVoter(nowNanos) ? 1 << peer.index : 0;
+    }
+    return Integer.bitCount(batch.streams.filterVoters(voterMask & ~batch.refusalMask))
+        >= local.config.writeQuorum();
+  }
+
+  private void replicateResult(Batch batch, long nowNanos) {
+    Entry base = batch.queue.takeBase(batch.version);
+    BatchEvaluator evaluator =
+        queues.createEvaluator(
+            base, BatchEvaluator.computeFirstStamp(batch.attempts, batch.version));
+    List<Answer> answers = evaluator.applyAttempts(batch.attempts, batch.version, receipts);
+    ReceiptRecord receipt = ReceiptTable.createReceipt(batch.version, base.getVersion(), answers);
+    receipts.addReceipt(receipt);
+    peers.forEach(peer -> peer.appendRecord(receipt));
+    resultCount++;
+    replicator.replicateRow(
+        evaluator.createResult(batch.version),
+        batch.waitEndNanos - nowNanos,
+        new ResultReplies(local, peers, batch.version, answers),
+        nowNanos);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.currant.core.sequencer;
+
+import static dev.currant.core.api.Invariants.checkInvariant;
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RowLookup;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.Replicator;
+import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.AttemptRecord;
+import dev.currant.core.wire.ReceiptRecord;
+import dev.currant.core.wire.SequencerStatus;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Forms a batch from the attempts of each key, stamps it, and passes it to {@link
+ * ReservationRounds} once the voters' lower writes have arrived. Any voter sequences the attempts
+ * that it receives. Owned by the replica thread.
+ */
+public final class Sequencer {
+  private static final long MIN_BATCH_INTERVAL_NANOS = MILLISECOND / 2;
+
+  /** With the longest round trip, limits the wait for the voters' lower writes. */
+  private static final long WRITE_WAIT_MARGIN_NANOS = 50 * MILLISECOND;
+
+  /**
+   * With three round trips, the time from a stamp until a link that broke after its result is
+   * reported.
+   */
+  private static final long RECEIPT_RELAY_MARGIN_NANOS = 150 * MILLISECOND;
+
+  /**
+   * A batch also takes a stamp for each waiting update that it may absorb. This limit keeps the
+   * stamps from outrunning the clock.
+   */
+  private static final int MAX_STAMPS_PER_UPDATE = 256;
+
+  public final ReservationRounds rounds;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final WriteCoordinator writes;
+  private final SequencerSelector selector;
+  private final KeyQueues queues;
+  private final UnchangedRowReader unchangedRows;
+  private final RowLookup rowLookup;
+
+  /** In order of version. */
+  private final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>();
+
+  private long nextBatchNanos = Times.DISTANT_PAST;
+
+  /** The callbacks of {@code reader} must run on the replica thread. */
+  public Sequencer(
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      Replicator replicator,
+      WriteCoordinator writes,
+      SequencerSelector selector,
+      ReplicaReader reader) {
+    this.local = local;
+    this.peers = peers;
+    this.writes = writes;
+    this.selector = selector;
+    this.queues = new KeyQueues(local, table);
+    this.unchangedRows = new UnchangedRowReader(local, reader, queues::addAttempt);
+    this.rounds = new ReservationRounds(local, peers, replicator, queues, unchangedRows);
+    this.rowLookup = new RowLookup(local, Integer.MAX_VALUE);
+  }
+
+  public void receiveAttempt(Peer sender, AttemptRecord record, long nowNanos) {
+    addAttempt(new Attempt(record, sender.index, sender::appendRecord, nowNanos));
+  }
+
+  /**
+   * A peer that has lost a voter gets that voter's last results from here, but would lack their
+   * receipts.
+   */
+  public void receiveStatus(Peer peer, SequencerStatus status, long nowNanos) {
+    int lostPeerMask = selector.receiveStatus(peer, status) & ~(1 << local.config.replicaIndex());
+    if (lostPeerMask != 0) {
+      long maxAgeNanos = RECEIPT_RELAY_MARGIN_NANOS + 3 * peers.getLongestRoundTripNanos(nowNanos);
+      rounds
+          .receipts
+          .listReceipts(lostPeerMask, local.clock.getClockAt(nowNanos) - maxAgeNanos)
+          .forEach(peer::appendRecord);
+    }
+  }
+
+  public void receiveReceipt(Peer sender, ReceiptRecord receipt, long nowNanos) {
+    rounds.receipts.addReceipt(receipt);
+    for (Peer peer : peers) {
+      if (sender.index == Versions.getCoordinatorIndex(receipt.version())
+          && selector.lacksLink(peer, sender.index, nowNanos)) {
+        peer.appendRecord(receipt);
+      }
+    }
+  }
+
+  void addAttempt(Attempt attempt) {
+    queues.addAttempt(attempt);
+  }
+
+  /** Starts a batch for each key with new attempts, and returns when to call it again. */
+  public long startBatches(long nowNanos) {
+    if (queues.hasArrivals() && nowNanos >= nextBatchNanos) {
+      nextBatchNanos = nowNanos + MIN_BATCH_INTERVAL_NANOS;
+      queues.openBatches(new SynchronizedStreams(peers)).forEach(this::loadRow);
+    }
+    return queues.hasArrivals() ? nextBatchNanos : Times.DISTANT_FUTURE;
+  }
+
+  /** Reserves the batches whose wait has ended. Heartbeats bring the polls that it needs. */
+  public void reserveBatches(long nowNanos) {
+    rounds.pollRounds(nowNanos);
+    if (stampedBatches.isEmpty()) {
+      return;
+    }
+    long receivedClock = selector.getReceivedClock(nowNanos);
+    List<KeyQueue> readyQueues = new ArrayList<>();
+    while (!stampedBatches.isEmpty()
+        && (stampedBatches.element().version <= receivedClock
+            || stampedBatches.element().waitEndNanos <= nowNanos)) {
+      Batch batch = stampedBatches.remove();
+      batch.queue.readyBatches.add(batch);
+      readyQueues.add(batch.queue);
+    }
+    readyQueues.forEach(queue -> rounds.startRound(queue, nowNanos));
+  }
+
+  private void loadRow(Batch batch) {
+    String refusal = queues.findSlotRefusal(batch);
+    if (refusal != null) {
+      queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, refusal);
+      return;
+    }
+    byte[] key = batch.queue.key;
+    long purgeBound = local.purgeBound.getKnownBound();
+    rowLookup.lookUpRow(
+        key,
+        row -> {
+          // A purge may have removed the tombstone above an entry that the queue has observed.
+          if (local.purgeBound.getKnownBound() == purgeBound) {
+            requestStamps(batch, row.toEntry(key));
+          } else {
+            queues.refuseBatch(
+                batch, ErrorCode.UNAVAILABLE, "a purge began while the row was read");
+          }
+        },
+        () -> queues.refuseBatch(batch, ErrorCode.BUSY, "the row could not be read from the disk"));
+  }
+
+  private void requestStamps(Batch batch, Entry row) {
+    long nowNanos = local.getNowNanos();
+    KeyQueue queue = batch.queue;
+    queue.observeEntry(row);
+    Entry highest =
+        queue.waitingUpdateCount == 0 ? queue.takeBase(Long.MAX_VALUE) : queue.getHighestEntry();
+    BatchEvaluator evaluator = queues.createEvaluator(highest, local.clock.getClockAt(nowNanos));
+    List<Attempt> unchanged = new ArrayList<>();
+    batch.attempts.removeIf(
+        attempt -> evaluator.evaluateIfUnchanged(attempt) != null && unchanged.add(attempt));
+    if (!unchanged.isEmpty()) {
+      unchangedRows.answerAttempts(queue.key, queue.slot, unchanged, nowNanos);
+    }
+    if (batch.attempts.isEmpty()) {
+      queues.closeBatch(batch);
+      return;
+    }
+    // A key's waiting batches are likely to share one result.
+    int resultBytes = queue.waitingUpdateCount == 0 ? highest.getSizeBytes() : 0;
+    boolean hasRewrite = false;
+    for (Attempt attempt : batch.attempts) {
+      resultBytes = Math.max(resultBytes, attempt.record.updates().length);
+      hasRewrite |= attempt.isRewrite();
+    }
+    batch.updateCount = Math.max(1, Attempt.countUpdates(batch.attempts));
+    queue.waitingUpdateCount += batch.updateCount;
+    batch.stampCount =
+        1
+            + (int)
+                Math.min(
+                    queue.waitingUpdateCount, (long) MAX_STAMPS_PER_UPDATE * batch.updateCount);
+    writes.reserveStamps(
+        queue.key,
+        batch.stampCount,
+        resultBytes,
+        hasRewrite,
+        Attempt.findLastDeadline(batch.attempts),
+        new StampCallback(batch, row.getVersion()));
+  }
+
+  private final class StampCallback implements RequestCallback<Long> {
+    private final Batch batch;
+    private final long rowVersion;
+
+    StampCallback(Batch batch, long rowVersion) {
+      this.batch = batch;
+      this.rowVersion = rowVersion;
+    }
+
+    @Override
+    public void onSuccess(Long version) {
+      checkInvariant(
+          version > rowVersion, "a batch is stamped above the row that it has read", version);
+      long nowNanos = local.getNowNanos();
+      batch.version = version;
+      batch.waitEndNanos =
+          nowNanos + peers.getLongestRoundTripNanos(nowNanos) + WRITE_WAIT_MARGIN_NANOS;
+      stampedBatches.add(batch);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      queues.refuseBatch(batch, code, message);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.currant.core.sequencer;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.GroupCommit;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.SequencerStatus;
+import dev.currant.core.wire.Watermark;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Selects the sequencer: the live voter that reports the lowest cost. A voter's cost is the sum of
+ * its round trips, plus penalties. So a voter with all its links takes over from one with a cut
+ * link. Voters may disagree, which only costs retries. Owned by the replica thread.
+ */
+public final class SequencerSelector {
+  private static final long CUT_LINK_PENALTY_NANOS = 10 * SECOND;
+  private static final long DEGRADED_PENALTY_NANOS = 100 * SECOND;
+  private static final long NO_QUORUM_PENALTY_NANOS = 1_000 * SECOND;
+  private static final long CUT_MARGIN_NANOS = 30 * MILLISECOND;
+  private static final long MAX_HEALTHY_FLUSH_NANOS = 200 * MILLISECOND;
+
+  /** A cost is reported anew once it differs by this, plus a share of the round trips. */
+  private static final long MIN_COST_CHANGE_NANOS = 2 * MILLISECOND;
+
+  private static final int COST_CHANGES_PER_ROUND_TRIP = 64;
+  private static final int MAX_REPORT_COUNT = 64;
+
+  private static final class VoterState {
+    /** The reports whose watermark the stream has not reached. */
+    final ArrayDeque<SequencerStatus> reports = new ArrayDeque<>();
+
+    long incarnation;
+    long statusSendNanos;
+    long costNanos = Times.DISTANT_FUTURE;
+    long sentClock;
+    int livePeerMask;
+    long lastLiveNanos = Times.DISTANT_PAST;
+  }
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final GroupCommit commit;
+  private final List<VoterState> voters;
+  private long localCostNanos = Times.DISTANT_FUTURE;
+
+  public SequencerSelector(LocalReplica local, PeerSet peers, GroupCommit commit) {
+    this.local = local;
+    this.peers = peers;
+    this.commit = commit;
+    this.voters = Stream.generate(VoterState::new).limit(local.config.replicaCount()).toList();
+  }
+
+  /** Returns one bit for each voter to which {@code peer} has just lost its link. */
+  public int receiveStatus(Peer peer, SequencerStatus status) {
+    long sendNanos = status.sendNanos();
+    VoterState voter = voters.get(peer.index);
+    if (voter.incarnation != local.incarnations[peer.index]) {
+      voter.incarnation = local.incarnations[peer.index];
+      voter.reports.clear();
+    } else if (sendNanos <= voter.statusSendNanos) {
+      return 0;
+    }
+    voter.statusSendNanos = sendNanos;
+    voter.costNanos = status.costNanos();
+    int lostPeerMask = voter.livePeerMask & ~status.livePeerMask();
+    voter.livePeerMask = status.livePeerMask();
+    adoptReachedReports(peer, voter);
+    if (voter.reports.size() == MAX_REPORT_COUNT) {
+      voter.reports.removeLast();
+    }
+    voter.reports.add(status);
+    return lostPeerMask;
+  }
+
+  public SequencerStatus createStatus(long sentClock, long nowNanos) {
+    long roundTripsNanos = 0;
+    int livePeerMask = 0;
+    int heardByPeersMask = 0;
+    for (Peer peer : peers) {
+      roundTripsNanos += peer.getRoundTripNanos();
+      if (isLive(peer, nowNanos)) {
+        livePeerMask |= 1 << peer.index;
+        heardByPeersMask |= voters.get(peer.index).livePeerMask;
+        voters.get(peer.index).lastLiveNanos = nowNanos;
+      }
+    }
+    long penaltyNanos = computePenaltyNanos(livePeerMask, heardByPeersMask, nowNanos);
+    if (Math.abs(penaltyNanos + roundTripsNanos - localCostNanos)
+        > MIN_COST_CHANGE_NANOS + roundTripsNanos / COST_CHANGES_PER_ROUND_TRIP) {
+      localCostNanos = penaltyNanos + roundTripsNanos;
+    }
+    return new SequencerStatus(nowNanos, localCostNanos, livePeerMask, sentClock);
+  }
+
+  /**
+   * A dead voter costs nothing, or the sequencer would change while the others notice it in turn.
+   */
+  private long computePenaltyNanos(int livePeerMask, int heardByPeersMask, long nowNanos) {
+    long penaltyNanos =
+        1 + Integer.bitCount(livePeerMask) < local.config.writeQuorum()
+            ? NO_QUORUM_PENALTY_NANOS
+            : 0;
+    if (local.getState() != ReplicaState.SERVING
+        || !local.slots.hasAllCopies()
+        || commit.getRecentFlushNanos(nowNanos) > MAX_HEALTHY_FLUSH_NANOS) {
+      penaltyNanos += DEGRADED_PENALTY_NANOS;
+    }
+    for (Peer peer : peers) {
+      if ((heardByPeersMask & ~livePeerMask & (1 << peer.index)) != 0
+          && nowNanos - voters.get(peer.index).lastLiveNanos
+              > peers.getLongestRoundTripNanos(nowNanos) + CUT_MARGIN_NANOS) {
+        penaltyNanos += CUT_LINK_PENALTY_NANOS;
+      }
+    }
+    return penaltyNanos;
+  }
+
+  /** Returns the sequencer's replica index. Call it on a voter only. */
+  public int selectSequencer(long nowNanos) {
+    int sequencerIndex = local.config.replicaIndex();
+    long lowestCostNanos = localCostNanos;
+    for (Peer peer : peers) {
+      long costNanos = voters.get(peer.index).costNanos;
+      if (isLive(peer, nowNanos)
+          && (costNanos < lowestCostNanos
+              || (costNanos == lowestCostNanos && peer.index < sequencerIndex))) {
+        sequencerIndex = peer.index;
+        lowestCostNanos = costNanos;
+      }
+    }
+    return sequencerIndex;
+  }
+
+  /** Returns whether {@code peer} is live, and reports that it has no link to another voter. */
+  boolean lacksLink(Peer peer, int voterIndex, long nowNanos) {
+    return peer.index != voterIndex
+        && (voters.get(peer.index).livePeerMask & (1 << voterIndex)) == 0
+        && isLive(peer, nowNanos);
+  }
+
+  /** Returns a clock up to which this replica has the writes of all live peers. */
+  long getReceivedClock(long nowNanos) {
+    long clock = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      if (isLive(peer, nowNanos)) {
+        VoterState voter = voters.get(peer.index);
+        adoptReachedReports(peer, voter);
+        clock = Math.min(clock, voter.sentClock);
+      }
+    }
+    return clock;
+  }
+
+  static boolean isLive(Peer peer, long nowNanos) {
+    return peer.hasRecentEcho(nowNanos)
+        && peer.getTrustedWatermark() != null
+        && peer.getOutgoing() != null;
+  }
+
+  private static void adoptReachedReports(Peer peer, VoterState voter) {
+    Watermark watermark = peer.getIncoming().getWatermark();
+    while (watermark != null
+        && !voter.reports.isEmpty()
+        && voter.reports.element().sendNanos() <= watermark.sendNanos()) {
+      voter.sentClock = voter.reports.remove().sentClock();
+    }
+  }
+}
