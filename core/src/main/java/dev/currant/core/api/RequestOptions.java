@@ -1,6 +1,7 @@
 package dev.currant.core.api;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public final class RequestOptions {
    * acknowledged yet, but another copy may already have returned them.
    */
   public boolean awaitsOwnWrites;
+
+  /** Whether a read returns the stored row even after its deadline, as a sequencer needs. */
+  public boolean includesExpiredRows;
 
   /**
    * Whether the client passes no token, so that its next read may be at any copy. The read then
@@ -44,6 +48,12 @@ public final class RequestOptions {
 
   /** Whether the write gets a version below that of every write without this option. */
   public boolean backfill;
+
+  /** What a single write stores besides its value. A batch has attributes for each row. */
+  public RowAttributes attributes = RowAttributes.NONE;
+
+  /** If positive, a single write's deadline is its stamp plus this time. */
+  public long ttlMillis;
 
   /** The time limit, from the moment at which the replica is handed the request. */
   public long timeoutNanos = 1_000_000_000;
@@ -71,6 +81,15 @@ public final class RequestOptions {
 
   /** A write is refused unless its version is below this clock. */
   public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
+  /** Identifies a group of updates across its attempts, or is 0. Updates only. */
+  public long requestId;
+
+  /**
+   * On a retry of updates, the {@link #afterClock} of their first attempt, or else 0. The retry's
+   * own {@link #afterClock} must be at least the {@link #beforeClock} of every earlier attempt.
+   */
+  public long firstAfterClock;
 
   /** A write is refused if its key has a higher version. A batch must keep the default. */
   public long maxReplacedVersion = Versions.MAX_VERSION;
@@ -102,6 +121,9 @@ public final class RequestOptions {
     copy.awaitsSettledEntries = awaitsSettledEntries;
     copy.bulk = bulk;
     copy.backfill = backfill;
+    copy.attributes = attributes;
+    copy.ttlMillis = ttlMillis;
+    copy.includesExpiredRows = includesExpiredRows;
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
     copy.seenClock = seenClock;
@@ -109,6 +131,8 @@ public final class RequestOptions {
     copy.provenByEcho = provenByEcho;
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
+    copy.requestId = requestId;
+    copy.firstAfterClock = firstAfterClock;
     copy.maxReplacedVersion = maxReplacedVersion;
     copy.reservedStamp = reservedStamp;
     copy.maxValueBytes = maxValueBytes;

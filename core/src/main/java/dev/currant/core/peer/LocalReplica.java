@@ -9,6 +9,7 @@ import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.purge.InstallHistory;
 import dev.currant.core.purge.PurgeBound;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
@@ -137,6 +138,11 @@ public final class LocalReplica {
 
   public void setState(ReplicaState state) {
     this.state = state;
+  }
+
+  /** Returns whether every member of the cluster understands atomic updates. Thread-safe. */
+  public boolean supportsUpdates() {
+    return environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
   }
 
   public boolean isVoting() {

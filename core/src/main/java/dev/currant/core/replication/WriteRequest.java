@@ -5,11 +5,13 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +31,19 @@ final class WriteRequest {
 
   record Batch(RowBatch rows) implements Content {}
 
+  /** Writes nothing. See {@link WriteCoordinator#reserveStamps}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Stamps(byte[] key, int count, int resultBytes, boolean isRewrite) implements Content {}
+
   /** Null once stamped or refused, since timers and queues may keep this object for longer. */
   @Nullable Content content;
 
   final int sizeBytes;
   final boolean bulk;
+  final boolean onlyReservesStamps;
   private final boolean backfill;
+  private final RowAttributes attributes;
+  private final long ttlMillis;
   final long submitNanos;
   final long deadlineNanos;
   final long afterClock;
@@ -69,7 +78,10 @@ final class WriteRequest {
     this.content = content;
     this.rowCount = content instanceof Batch batch ? batch.rows.getRowCount() : 1;
     this.bulk = options.bulk || content instanceof Batch;
+    this.onlyReservesStamps = content instanceof Stamps;
     this.backfill = options.backfill;
+    this.attributes = options.attributes;
+    this.ttlMillis = options.ttlMillis;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.afterClock = options.afterClock;
@@ -81,8 +93,17 @@ final class WriteRequest {
             + switch (content) {
               case SingleRow row -> row.key.length + (row.value == null ? 0 : row.value.length);
               case Batch batch -> batch.rows.getSizeBytes();
+              case Stamps stamps -> stamps.key.length + stamps.resultBytes;
             };
     this.callback = callback;
+  }
+
+  /** Creates a request of the replica itself, which no memory limit counts. */
+  static WriteRequest createInternal(
+      Content content, long submitNanos, long timeoutNanos, RequestCallback<Long> callback) {
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = timeoutNanos;
+    return new WriteRequest(content, options, submitNanos, new AtomicLong(), callback);
   }
 
   int getRowCount() {
@@ -95,9 +116,19 @@ final class WriteRequest {
     Content rows = Objects.requireNonNull(content, "the content was released");
     content = null;
     return switch (rows) {
-      case SingleRow row -> new Entry(row.key, row.value, version);
+      case SingleRow row -> new Entry(row.key, row.value, version, computeAttributes(stamp));
+      case Stamps stamps ->
+          new Entry(
+              stamps.key, null, version + (Versions.REPLICA_INDEX_MASK + 1) * (stamps.count - 1));
       case Batch batch -> new EntryBatch(batch.rows, stagingId, version);
     };
+  }
+
+  private RowAttributes computeAttributes(long stamp) {
+    long stampMillis = TimeUnit.NANOSECONDS.toMillis(stamp);
+    return ttlMillis > 0
+        ? attributes.withDeadline(stampMillis + Math.min(ttlMillis, Long.MAX_VALUE - stampMillis))
+        : attributes;
   }
 
   int getMemoryBytes() {
@@ -150,6 +181,12 @@ final class WriteRequest {
     RequestCallback<Long> receiver = takeCallback();
     if (receiver != null) {
       receiver.onSuccess(version);
+    }
+  }
+
+  void reportAcknowledgementTime(long dueNanos) {
+    if (callback != null) {
+      callback.observeAcknowledgementTime(dueNanos);
     }
   }
 

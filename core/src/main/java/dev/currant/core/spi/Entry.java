@@ -3,6 +3,7 @@ package dev.currant.core.spi;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,31 @@ public final class Entry implements Payload {
   private final byte @Nullable [] value;
   private final long version;
   private final int slot;
+  private final RowAttributes attributes;
+  private final boolean isReservation;
 
   /** A null {@code value} makes a tombstone. */
   public Entry(byte[] key, byte @Nullable [] value, long version) {
-    this(key, value, version, Slots.computeSlot(key));
+    this(key, value, version, RowAttributes.NONE);
   }
 
-  Entry(byte[] key, byte @Nullable [] value, long version, int slot) {
+  public Entry(byte[] key, byte @Nullable [] value, long version, RowAttributes attributes) {
+    this(key, value, version, attributes, Slots.computeSlot(key));
+  }
+
+  Entry(byte[] key, byte @Nullable [] value, long version, RowAttributes attributes, int slot) {
+    this(key, value, version, attributes, slot, /* isReservation= */ false);
+  }
+
+  private Entry(
+      byte[] key,
+      byte @Nullable [] value,
+      long version,
+      RowAttributes attributes,
+      int slot,
+      boolean isReservation) {
+    this.isReservation = isReservation;
+    this.attributes = attributes;
     this.key = key;
     this.value = value;
     this.version = version;
@@ -38,14 +57,40 @@ public final class Entry implements Payload {
     return new Entry(CONTROL_KEY, value, version);
   }
 
+  /**
+   * Creates the log record of a voter's reservation of {@code key} for the result at {@code
+   * version}. It is logged as pending, and never becomes a row.
+   */
+  public static Entry createReservation(byte[] key, long version) {
+    return new Entry(
+        key, null, version, RowAttributes.NONE, Slots.computeSlot(key), /* isReservation= */ true);
+  }
+
+  public boolean isReservation() {
+    return isReservation;
+  }
+
   @Override
   public boolean isControl() {
     return key.length == CONTROL_KEY_BYTES;
   }
 
-  /** Returns another version of the same key. */
-  public Entry replaceValue(byte @Nullable [] newValue, long newVersion) {
-    return new Entry(key, newValue, newVersion, slot);
+  /** Returns the same row with another version. */
+  public Entry withVersion(long newVersion) {
+    return new Entry(key, value, newVersion, attributes, slot);
+  }
+
+  public RowAttributes getAttributes() {
+    return attributes;
+  }
+
+  public boolean isResult() {
+    return attributes.isResult();
+  }
+
+  /** Returns whether this is a tombstone that a purge removes: one without a sequence number. */
+  public boolean isPurgeable() {
+    return value == null && !attributes.hasSequence();
   }
 
   public byte[] getKey() {
@@ -72,6 +117,11 @@ public final class Entry implements Payload {
   }
 
   @Override
+  public ByteBuffer wrapEntryKey(int index) {
+    return ByteBuffer.wrap(key);
+  }
+
+  @Override
   public long hashEntryKey(int index) {
     return LeaseGrant.hashKey(key);
   }
@@ -92,6 +142,6 @@ public final class Entry implements Payload {
 
   @Override
   public int getSizeBytes() {
-    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    return OVERHEAD_BYTES + key.length + RowBody.computeSize(this);
   }
 }

@@ -10,6 +10,7 @@ public sealed interface PacketSection
         HoldReport,
         PeerStatus,
         PurgeStep,
+        SequencerStatus,
         StreamAck,
         Watermark,
         PacketSection.Segment,
@@ -65,6 +66,7 @@ public sealed interface PacketSection
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
             case DISK_REPORT -> DiskReport.decodeFrom(buffer);
+            case SEQUENCER_STATUS -> SequencerStatus.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);

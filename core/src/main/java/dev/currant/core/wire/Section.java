@@ -16,6 +16,7 @@ public enum Section {
   /** As {@link #SEGMENT}, with the XOR of that segment and two earlier ones. */
   SEGMENT_PARITY(8),
   HOLD_REPORT(9),
+  SEQUENCER_STATUS(16),
   DISK_REPORT(20);
 
   /**

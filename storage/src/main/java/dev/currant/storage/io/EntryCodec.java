@@ -4,15 +4,17 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
-import dev.currant.protocol.Limits;
+import dev.currant.core.spi.RowBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An entry in the log and on the wire: key length, value length or -1, version, key, value. */
+/** An entry in the log and on the wire: key length, descriptor, version, key, {@link RowBody}. */
 public final class EntryCodec {
   private static final int HEADER_BYTES = Short.BYTES + Integer.BYTES + Long.BYTES;
-  private static final int TOMBSTONE_LENGTH = RowBatch.TOMBSTONE_LENGTH;
+
+  /** A bit of the key length. Only the log's pending entries have it. */
+  private static final int RESERVATION = 1 << 14;
 
   private EntryCodec() {}
 
@@ -21,8 +23,7 @@ public final class EntryCodec {
     for (Payload payload : payloads) {
       int dataBytes =
           switch (payload) {
-            case Entry entry ->
-                entry.getKey().length + (entry.getValue() == null ? 0 : entry.getValue().length);
+            case Entry entry -> entry.getKey().length + RowBody.computeSize(entry);
             case EntryBatch batch -> batch.getRows().getDataBytes();
           };
       sizeBytes = Math.addExact(sizeBytes, HEADER_BYTES * payload.getEntryCount() + dataBytes);
@@ -44,27 +45,28 @@ public final class EntryCodec {
     RowBatch rows = batch.getRows();
     for (int index = 0; index < rows.getRowCount(); index++) {
       int keyLength = rows.getKeyLength(index);
-      int valueLength = rows.getValueLength(index);
-      target.putShort((short) keyLength).putInt(valueLength);
+      int descriptor = rows.getBodyDescriptor(index);
+      target.putShort((short) keyLength).putInt(descriptor);
       target.putLong(EntryBatch.computeRowVersion(batch.getVersion(), index));
-      target.put(rows.getBytes(), rows.getKeyOffset(index), keyLength + Math.max(0, valueLength));
+      target.put(
+          rows.getBytes(), rows.getKeyOffset(index), keyLength + RowBody.getSize(descriptor));
     }
   }
 
   public static void writeEntry(Entry entry, ByteBuffer target) {
-    byte[] value = entry.getValue();
-    target.putShort((short) entry.getKey().length);
-    target.putInt(value == null ? TOMBSTONE_LENGTH : value.length);
+
+    target.putShort((short) (entry.getKey().length | (entry.isReservation() ? RESERVATION : 0)));
+    target.putInt(RowBody.computeDescriptor(entry));
     target.putLong(entry.getVersion()).put(entry.getKey());
-    if (value != null) {
-      target.put(value);
-    }
+    RowBody.writeBody(entry, target);
   }
 
   /** Returns the encoded size of the entry at the position of {@code source}. */
   public static int peekSize(ByteBuffer source) {
-    int valueLength = source.getInt(source.position() + Short.BYTES);
-    return HEADER_BYTES + source.getShort(source.position()) + Math.max(0, valueLength);
+    int descriptor = source.getInt(source.position() + Short.BYTES);
+    return HEADER_BYTES
+        + (source.getShort(source.position()) & ~RESERVATION)
+        + RowBody.getSize(descriptor);
   }
 
   /** Consumes all of {@code source}. */
@@ -80,23 +82,20 @@ public final class EntryCodec {
     if (source.remaining() < HEADER_BYTES) {
       throw new CorruptDataException("entry header has only " + source.remaining() + " bytes");
     }
-    int keyLength = Short.toUnsignedInt(source.getShort());
-    int valueLength = source.getInt();
+    int keyField = Short.toUnsignedInt(source.getShort());
+    int keyLength = keyField & ~RESERVATION;
+    int descriptor = source.getInt();
     long version = source.getLong();
-    if (keyLength > Entry.CONTROL_KEY_BYTES
-        || valueLength < TOMBSTONE_LENGTH
-        || valueLength > Limits.MAX_VALUE_BYTES
-        || keyLength + Math.max(0, valueLength) > source.remaining()) {
-      throw new CorruptDataException(
-          "entry has invalid key length " + keyLength + " or value length " + valueLength);
+    if (keyLength > Entry.CONTROL_KEY_BYTES || keyLength > source.remaining()) {
+      throw new CorruptDataException("entry has invalid key length " + keyLength);
     }
     byte[] key = new byte[keyLength];
     source.get(key);
-    if (valueLength == TOMBSTONE_LENGTH) {
-      return new Entry(key, null, version);
+    try {
+      Entry entry = RowBody.readEntry(key, version, descriptor, source);
+      return (keyField & RESERVATION) == 0 ? entry : Entry.createReservation(key, version);
+    } catch (IllegalArgumentException error) {
+      throw new CorruptDataException("entry is invalid: " + error.getMessage());
     }
-    byte[] value = new byte[valueLength];
-    source.get(value);
-    return new Entry(key, value, version);
   }
 }

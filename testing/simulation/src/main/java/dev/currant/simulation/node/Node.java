@@ -36,7 +36,7 @@ public final class Node {
     this.context = shard.getContext();
     this.index = index;
     this.clock = new MachineClock(context, shard.getScenario().wallSkewNanos[index]);
-    this.disk = new Disk(shard.getScenario().keyCount);
+    this.disk = new Disk(shard.getScenario().getTotalKeyCount());
     disk.raiseFeatureLevel(shard.getScenario().initialFeatureLevel);
     scheduleStart();
   }

@@ -1,0 +1,103 @@
+package dev.currant.core.spi;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a row or a tombstone stores besides its value and version.
+ *
+ * @param isResult whether a sequencer wrote the row, as the outcome of a batch of atomic updates
+ * @param isHash whether the value is an encoded hash, and not a string
+ * @param deadlineMillis the Unix time from which the key is missing, or {@link #NO_DEADLINE}
+ * @param isDeadlineFinal whether no atomic update can change the row before its deadline, so that
+ *     each copy may report the expiry without another write
+ * @param sequence the client's {@code SEQUENCE} number, or {@link #NO_SEQUENCE}
+ * @param originalVersion on a rewrite, the version that the key got from its last write or update;
+ *     otherwise {@link #NO_ORIGINAL_VERSION}
+ */
+public record RowAttributes(
+    boolean isResult,
+    boolean isHash,
+    long deadlineMillis,
+    boolean isDeadlineFinal,
+    long sequence,
+    long originalVersion) {
+  public static final long NO_DEADLINE = 0;
+  public static final long NO_SEQUENCE = -1;
+  public static final long NO_ORIGINAL_VERSION = -1;
+
+  /** The attributes of a plain row, the only kind that release 0.2.0 reads. */
+  public static final RowAttributes NONE =
+      new RowAttributes(false, false, NO_DEADLINE, false, NO_SEQUENCE);
+
+  /** Creates the attributes of a row that is no rewrite. */
+  public RowAttributes(
+      boolean isResult,
+      boolean isHash,
+      long deadlineMillis,
+      boolean isDeadlineFinal,
+      long sequence) {
+    this(isResult, isHash, deadlineMillis, isDeadlineFinal, sequence, NO_ORIGINAL_VERSION);
+  }
+
+  /** Returns whether the row is a result to which no client's update was applied. */
+  public boolean isRewrite() {
+    return originalVersion != NO_ORIGINAL_VERSION;
+  }
+
+  public boolean isPlain() {
+    return !isResult && !isHash && !hasDeadline() && !hasSequence();
+  }
+
+  public boolean hasDeadline() {
+    return deadlineMillis != NO_DEADLINE;
+  }
+
+  public boolean hasSequence() {
+    return sequence != NO_SEQUENCE;
+  }
+
+  /** Returns the deadline in the unit of stamps, or {@link Long#MAX_VALUE} if there is none. */
+  public long getDeadlineClock() {
+    return convertToClock(deadlineMillis);
+  }
+
+  static long convertToClock(long deadlineMillis) {
+    return deadlineMillis == NO_DEADLINE
+        ? Long.MAX_VALUE
+        : TimeUnit.MILLISECONDS.toNanos(deadlineMillis);
+  }
+
+  public boolean isExpiredAt(long clock) {
+    return getDeadlineClock() <= clock;
+  }
+
+  public RowAttributes withResult(boolean result) {
+    return new RowAttributes(
+        result,
+        isHash,
+        deadlineMillis,
+        isDeadlineFinal,
+        sequence,
+        result ? originalVersion : NO_ORIGINAL_VERSION);
+  }
+
+  public RowAttributes withHash(boolean hash) {
+    return new RowAttributes(
+        isResult, hash, deadlineMillis, isDeadlineFinal, sequence, originalVersion);
+  }
+
+  /** The new deadline is not final. */
+  public RowAttributes withDeadline(long newDeadlineMillis) {
+    return new RowAttributes(isResult, isHash, newDeadlineMillis, false, sequence, originalVersion);
+  }
+
+  public RowAttributes withFinalDeadline() {
+    return new RowAttributes(
+        isResult, isHash, deadlineMillis, hasDeadline(), sequence, originalVersion);
+  }
+
+  public RowAttributes withSequence(long newSequence) {
+    return new RowAttributes(
+        isResult, isHash, deadlineMillis, isDeadlineFinal, newSequence, originalVersion);
+  }
+}
