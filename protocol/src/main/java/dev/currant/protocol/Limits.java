@@ -6,6 +6,10 @@ public final class Limits {
   public static final int MAX_KEY_BYTES = 1024;
 
   public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** Fits the two values of {@code SET} with {@code IFEQ}. */
+  public static final int MAX_UPDATE_BYTES = 2 * MAX_VALUE_BYTES + 128;
+
   public static final int MAX_KEYS_PER_COMMAND = 10_000;
   public static final int MAX_DEADLINE_MILLIS = 60_000;
   public static final int MAX_REPLICA_COUNT = 5;

@@ -281,9 +281,9 @@ final class CommandsTest {
     client.sendText(
         encodeCommand("TAG", "w", "CSET", "tagged", "1")
             + encodeCommand("tag", "p", "PING")
-            + encodeCommand("TAG", "e", "INCR", "x"));
+            + encodeCommand("TAG", "e", "LPOP", "x"));
     assertThat(client.readReply()).isEqualTo(List.of("p", "PONG"));
-    assertThat(client.readReply().toString()).startsWith("[e, -ERR 'INCR' is not supported");
+    assertThat(client.readReply().toString()).startsWith("[e, -ERR 'LPOP' is not supported");
     assertThat(castList(client.readReply())).startsWith("w");
   }
 
@@ -364,9 +364,9 @@ final class CommandsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          INCR k                  | read-modify-write
-          SET k v NX              | read-modify-write
-          SET k v EX 5            | keys do not expire
+          APPEND k v              | replaced as a whole
+          RENAME k other          | covers one key
+          HEXPIRE k 5             | only a whole key
           WATCH k                 | atomic
           DISCARD                 | without MULTI
           FROB k                  | unknown command 'FROB'
@@ -517,7 +517,7 @@ final class CommandsTest {
     client.runCommand("SET", "string", "v");
     assertThat(client.getList("SCAN", "0", "TYPE", "list")).containsExactly("0", List.of());
     assertThat(client.getList("COMMAND", "LIST", "FILTERBY", "PATTERN", "?gET"))
-        .containsExactly("mget", "cget");
+        .containsExactly("mget", "hget", "cget");
     assertThat(client.getList("COMMAND", "LIST", "FILTERBY", "ACLCAT", "write"))
         .contains("set", "del")
         .doesNotContain("get");

@@ -123,7 +123,7 @@ public final class TestClient implements AutoCloseable {
     socket.close();
   }
 
-  private String readBulk(int length) throws IOException {
+  public String readBulk(int length) throws IOException {
     String text = new String(input.readNBytes(length), ISO_8859_1);
     if (!readLine().isEmpty()) {
       throw new IOException("bulk string is longer than " + length);

@@ -150,6 +150,11 @@ public class RespEncoder {
     if (value < 0) {
       buffer[size++] = '-';
     }
+    if (value == Long.MIN_VALUE) {
+      // It has no absolute value, but its last 18 digits do.
+      buffer[size++] = '9';
+      value %= 1_000_000_000_000_000_000L;
+    }
     int digitCount = countDigits(Math.abs(value));
     putDigits(Math.abs(value), size, digitCount);
     endLine(digitCount);

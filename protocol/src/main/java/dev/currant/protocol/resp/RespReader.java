@@ -63,6 +63,18 @@ public final class RespReader {
     return readNumberLine(':');
   }
 
+  /** As {@link #readInteger}, for the whole range of {@code long}. */
+  public long readSignedInteger() throws ProtocolException {
+    if (peekType() != ':') {
+      throw new ProtocolException("expected RESP type :, found " + (char) peekType());
+    }
+    try {
+      return Long.parseLong(readLineText());
+    } catch (NumberFormatException exception) {
+      throw new ProtocolException("expected a 64-bit integer: " + exception.getMessage());
+    }
+  }
+
   /** Consumes the next element if it is an error, and otherwise returns null. */
   public @Nullable ErrorReply pollError() throws ProtocolException {
     return peekType() == '-' ? ErrorReply.parseText(readLineText()) : null;

@@ -69,6 +69,9 @@ record CommandCatalog(Arguments arguments, RespWriter writer) {
         type.access.name().toLowerCase(Locale.ROOT),
         switch (type) {
           case EXISTS, TYPE, DBSIZE, SCAN, CSCAN, DEL, UNLINK, CDEL -> "keyspace";
+          case KEYS, TTL, PTTL, PERSIST, EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT -> "keyspace";
+          case HGET, HMGET, HGETALL, HEXISTS, HLEN, HKEYS, HVALS -> "hash";
+          case HSET, HMSET, HSETNX, HDEL, HINCRBY -> "hash";
           default -> "string";
         });
   }

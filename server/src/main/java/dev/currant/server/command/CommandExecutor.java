@@ -56,7 +56,8 @@ public final class CommandExecutor {
             thread,
             services.supervisor(),
             services.forwarder(),
-            services.handbackFence());
+            services.handbackFence(),
+            random);
     Topology topology = services.config().getTopology();
     taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
     settings = new RequestSettings(taggedToken);
@@ -64,7 +65,13 @@ public final class CommandExecutor {
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands =
         new KeyCommands(
-            arguments, writer, settings, dispatcher, blockingTasks, services.redirector());
+            arguments,
+            writer,
+            settings,
+            dispatcher,
+            blockingTasks,
+            services.redirector(),
+            services.getFeatureLevel());
     connectionCommands =
         new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());

@@ -4,10 +4,12 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.metrics.FrequentKeys;
+import dev.currant.server.metrics.RequestHistogram;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.metrics.RequestSample;
 import dev.currant.server.metrics.RequestSampler;
 import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.UpdateRequest;
 import dev.currant.server.resp.Arguments;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,7 +78,11 @@ final class CommandRecorder {
       return;
     }
     boolean isWrite = type.access == CommandType.Access.WRITE;
-    RequestSample sample = metrics.createSample(isWrite, arrivalNanos, weight);
+    RequestHistogram histogram =
+        pendingReply instanceof UpdateRequest
+            ? metrics.updates
+            : isWrite ? metrics.writes : metrics.reads;
+    RequestSample sample = metrics.createSample(histogram, arrivalNanos, weight);
     if (pendingReply == null) {
       sample.recordCompletion(errorCode);
     } else {

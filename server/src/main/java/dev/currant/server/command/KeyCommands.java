@@ -2,37 +2,30 @@ package dev.currant.server.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ChangeCursor;
-import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
-import dev.currant.protocol.Versions;
 import dev.currant.server.io.PendingReply;
-import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.ChangesRequest;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;
 import dev.currant.server.request.GenerationRequest;
 import dev.currant.server.request.KeyCountRequest;
-import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.KeysRequest;
 import dev.currant.server.request.ReadFormat;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.request.ScanRequest;
-import dev.currant.server.request.WriteRequest;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The syntax of the commands that read or write keys. Owned by one I/O thread. */
+/** The syntax of the commands that read keys. Owned by one I/O thread. */
 final class KeyCommands {
   private static final int DEFAULT_SCAN_ROW_COUNT = 100;
   private static final int MAX_SCAN_ROW_COUNT = 10_000;
-
-  /** Under write overload, a connection may have this much of tagged requests in progress. */
-  private static final long MAX_TAGGED_BYTES_UNDER_OVERLOAD = 64 << 10;
 
   /** Marks a client that scans every node itself. See journal/stock-clients.md. */
   private static final String SHARD_SCAN_NAME_SUFFIX = "@shard";
@@ -45,6 +38,7 @@ final class KeyCommands {
   private final ClientRedirector redirector;
   private final OptionParser optionParser;
   private final ReadCommands reads;
+  private final WriteCommands writes;
 
   KeyCommands(
       Arguments arguments,
@@ -52,7 +46,8 @@ final class KeyCommands {
       RequestSettings settings,
       Dispatcher dispatcher,
       BlockingTasks blockingTasks,
-      ClientRedirector redirector) {
+      ClientRedirector redirector,
+      FeatureLevel featureLevel) {
     this.arguments = arguments;
     this.writer = writer;
     this.settings = settings;
@@ -61,6 +56,7 @@ final class KeyCommands {
     this.redirector = redirector;
     this.optionParser = new OptionParser(arguments, settings, dispatcher);
     this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
+    this.writes = new WriteCommands(arguments, settings, dispatcher, optionParser, featureLevel);
   }
 
   void beginPipeline() {
@@ -92,6 +88,13 @@ final class KeyCommands {
       case EXISTS -> format = ReadFormat.EXISTS;
       case STRLEN -> format = ReadFormat.STRLEN;
       case TYPE -> format = ReadFormat.TYPE;
+      case TTL, PTTL, HGET, HMGET, HGETALL, HEXISTS, HLEN, HKEYS, HVALS -> {
+        format = ReadFormat.valueOf(type.name());
+        endIndex = firstIndex + 1;
+      }
+      case KEYS -> {
+        return createKeysRequest(session);
+      }
       case DBSIZE -> {
         dispatcher.reads.prepareRead(settings, session.readOnly);
         // It is never forwarded, and must count all that the voter has returned.
@@ -104,7 +107,7 @@ final class KeyCommands {
       }
       case CMGET -> {
         format = ReadFormat.CMGET;
-        endIndex = firstIndex + parseKeyCount(1);
+        endIndex = firstIndex + KeyLimits.parseKeyCount(arguments, 1);
       }
       case LEASE -> {
         session.hasRequestedLease = true;
@@ -134,7 +137,9 @@ final class KeyCommands {
       }
     }
     KeyLimits.checkKeyCount(endIndex - firstIndex);
-    optionParser.parseOptions(session, endIndex, false);
+    if (format.hasMetadata()) {
+      optionParser.parseOptions(session, endIndex, false);
+    }
     if (redirector.isRedirecting() && tryRedirectRead(session, firstIndex, endIndex)) {
       return null;
     }
@@ -166,90 +171,30 @@ final class KeyCommands {
         arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }
 
-  /** Validates the whole command before anything is written. */
   PendingReply createWrite(ClientSession session, CommandType type) {
-    optionParser.resetParser();
-    boolean versioned = type == CommandType.CSET || type == CommandType.CDEL;
-    boolean hasValues =
-        type == CommandType.SET
-            || type == CommandType.MSET
-            || type == CommandType.CSET
-            || type == CommandType.CMSET;
-    int step = hasValues ? 2 : 1;
-    int firstIndex = type.firstKeyIndex;
-    boolean hasCount = type == CommandType.CMSET || type == CommandType.CMDEL;
-    int endIndex =
-        hasCount
-            ? firstIndex + step * parseKeyCount(step)
-            : versioned ? firstIndex + step : arguments.getCount();
-    if (type == CommandType.SET && endIndex > 3) {
-      throw UnsupportedCommands.createSetOptionError(arguments, 3);
-    }
-    if ((endIndex - firstIndex) % step != 0) {
-      throw type.createArityError();
-    }
-    KeyLimits.checkKeyCount((endIndex - firstIndex) / step);
-    optionParser.parseOptions(session, endIndex, true);
-    if (settings.options.backfill && !hasValues) {
-      throw new CommandException("a delete cannot have the option BACKFILL");
-    }
-    for (int index = firstIndex; index < endIndex; index += step) {
-      KeyLimits.getKeyLength(arguments, index);
-    }
-    refuseExcessWrite(session);
-    if (hasCount
-        && settings.tagged
-        && settings.options.bulk
-        && settings.options.maxReplacedVersion == Versions.MAX_VERSION) {
-      BatchWriteRequest batched =
-          new BatchWriteRequest(
-              session.connection.getReplies(), dispatcher, session.keyOrder, settings);
-      if (batched.tryAddRows(arguments, firstIndex, endIndex, hasValues)) {
-        return batched;
-      }
-    }
-    WriteRequest.Format format =
-        switch (type) {
-          case CSET, CDEL -> WriteRequest.Format.VERSION;
-          case CMSET, CMDEL -> WriteRequest.Format.VERSION_PER_KEY;
-          case SET, MSET -> WriteRequest.Format.STATUS;
-          default -> WriteRequest.Format.EXISTING_COUNT;
-        };
-    if (format == WriteRequest.Format.EXISTING_COUNT) {
-      dispatcher.reads.prepareRead(settings, session.readOnly);
-      // The delete replaces the counted row before the reply.
-      settings.disableTokenlessHold();
-    }
-    WriteRequest request =
-        new WriteRequest(
-            session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);
-    for (int index = firstIndex; index < endIndex; index += step) {
-      request.addKey(arguments.copyBytes(index), hasValues ? arguments.copyBytes(index + 1) : null);
-    }
-    return request;
+    return writes.createRequest(session, type);
   }
 
-  /** A refusal here copies nothing, involves no other thread, and covers all keys or none. */
-  private void refuseExcessWrite(ClientSession session) {
-    LocalReplicaView view = dispatcher.shard.getServingView();
-    if (settings.tagged
-        && !settings.options.bulk
-        && session.connection.getReplies().getTaggedBytes() > MAX_TAGGED_BYTES_UNDER_OVERLOAD
-        && view != null
-        && view.instance().replica().isOverloadedByWrites()) {
-      session.connection.countRefusal();
-      throw new CommandException(ErrorCode.BUSY, "too many writes are in progress");
-    }
+  private PendingReply createKeysRequest(ClientSession session) {
+    KeyLimits.getKeyLength(arguments, 1);
+    byte[] pattern = arguments.copyBytes(1);
+    boolean ownShardOnly = scansOwnShardOnly(session);
+    dispatcher.reads.prepareRead(settings, session.readOnly);
+    RequestSettings pageSettings = settings.copySettings();
+    return new KeysRequest(
+        session.connection,
+        cursor ->
+            new ScanRequest(
+                session.connection.getReplies(),
+                dispatcher,
+                blockingTasks,
+                pageSettings,
+                new ScanRequest.Query(
+                    cursor, MAX_SCAN_ROW_COUNT, pattern, false, false, ownShardOnly)));
   }
 
-  private int parseKeyCount(int argumentsPerKey) {
-    int keyCount = (int) arguments.parseInteger(1, "count", 1, Limits.MAX_KEYS_PER_COMMAND);
-    if (keyCount * argumentsPerKey > arguments.getCount() - 2) {
-      throw new CommandException(
-          "count is %d, but only %d arguments follow"
-              .formatted(keyCount, arguments.getCount() - 2));
-    }
-    return keyCount;
+  private static boolean scansOwnShardOnly(ClientSession session) {
+    return session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX);
   }
 
   private PendingReply createChangesRequest(ClientSession session) {
@@ -329,7 +274,7 @@ final class KeyCommands {
             pattern,
             withToken,
             withValues,
-            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX));
+            !withToken && scansOwnShardOnly(session));
     return new ScanRequest(
         session.connection.getReplies(), dispatcher, blockingTasks, settings, query);
   }

@@ -19,6 +19,17 @@ final class KeyLimits {
     return length;
   }
 
+  /** Parses the count in argument 1 that precedes a command's keys. */
+  static int parseKeyCount(Arguments arguments, int argumentsPerKey) {
+    int keyCount = (int) arguments.parseInteger(1, "count", 1, Limits.MAX_KEYS_PER_COMMAND);
+    if (keyCount * argumentsPerKey > arguments.getCount() - 2) {
+      throw new CommandException(
+          "count is %d, but only %d arguments follow"
+              .formatted(keyCount, arguments.getCount() - 2));
+    }
+    return keyCount;
+  }
+
   static void checkKeyCount(int keyCount) {
     if (keyCount > Limits.MAX_KEYS_PER_COMMAND) {
       throw new CommandException(

@@ -17,9 +17,19 @@ import dev.currant.server.resp.NameTable;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the options of Currant's own commands into the settings. Owned by one I/O thread. */
 final class OptionParser {
+  /** The options of one command, each with one value. They may be mixed with the common ones. */
+  interface CommandOptions {
+    /** Returns false if the argument at {@code index} names no such option. */
+    boolean tryParseOption(int index);
+
+    /** Returns the names, each followed by a comma and a space. */
+    String listOptionNames();
+  }
+
   private enum Option {
     CONFIDENCE,
     QUORUM,
@@ -30,6 +40,8 @@ final class OptionParser {
     AFTER,
     BEFORE,
     WRITEID,
+    REQUESTID,
+    FIRSTAFTER,
     MAXVERSION,
     MAXVALUE,
     LOCAL,
@@ -71,12 +83,38 @@ final class OptionParser {
 
   /** Parses all arguments from {@code firstIndex} on, and rejects a request that is too late. */
   void parseOptions(ClientSession session, int firstIndex, boolean write) {
+    parseArguments(session, firstIndex, write, /* commandOptions= */ null);
+  }
+
+  /** As {@link #parseOptions}, for a write that also has {@code commandOptions}. */
+  void parseWriteOptions(ClientSession session, int firstIndex, CommandOptions commandOptions) {
+    int index = firstIndex;
+    while (index < arguments.getCount() && commandOptions.tryParseOption(index)) {
+      index += 2;
+    }
+    parseArguments(session, index, /* write= */ true, commandOptions);
+  }
+
+  private void parseArguments(
+      ClientSession session,
+      int firstIndex,
+      boolean write,
+      @Nullable CommandOptions commandOptions) {
     if (firstIndex == arguments.getCount()
         || (settings.tagged && repeatedOptions.tryRepeatOptions(firstIndex, write, settings))) {
       return;
     }
+
+    boolean isRepeatable = settings.tagged;
     for (int index = firstIndex; index < arguments.getCount(); ) {
-      index = parseOption(session, index, "");
+      if (commandOptions == null || OPTION_NAMES.findConstant(arguments, index) != null) {
+        index = parseOption(session, index, "");
+      } else if (commandOptions.tryParseOption(index)) {
+        isRepeatable = false;
+        index += 2;
+      } else {
+        throw createUnknownOptionError(index, commandOptions.listOptionNames());
+      }
     }
     if (write
         && clientClockNanos != NO_CLOCK
@@ -84,7 +122,7 @@ final class OptionParser {
       chargeInitialAge(session);
     }
     chargeQueuedTime(write);
-    if (settings.tagged) {
+    if (isRepeatable) {
       repeatedOptions.cacheOptions(firstIndex, write, settings);
     }
   }
@@ -108,14 +146,7 @@ final class OptionParser {
   int parseOption(ClientSession session, int index, String callerOptionNames) {
     Option option = OPTION_NAMES.findConstant(arguments, index);
     if (option == null) {
-      throw new CommandException(
-          "unknown option %s; the options are %s%s"
-              .formatted(
-                  arguments.quoteText(index),
-                  callerOptionNames,
-                  Arrays.stream(Option.values())
-                      .map(Option::name)
-                      .collect(Collectors.joining(", "))));
+      throw createUnknownOptionError(index, callerOptionNames);
     }
     boolean takesValue =
         option != Option.QUORUM
@@ -153,6 +184,12 @@ final class OptionParser {
               Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
       case WRITEID ->
           settings.writeId = arguments.parseInteger(index + 1, "WRITEID", 1, Long.MAX_VALUE);
+      case REQUESTID ->
+          settings.options.requestId =
+              arguments.parseInteger(index + 1, "REQUESTID", 1, Long.MAX_VALUE);
+      case FIRSTAFTER ->
+          settings.options.firstAfterClock =
+              arguments.parseInteger(index + 1, "FIRSTAFTER", 1, Long.MAX_VALUE);
       case MAXVERSION -> {
         settings.options.maxReplacedVersion = parseNanos(index + 1, option);
         // The connection's later writes of the key wait for a bulk write's outcome.
@@ -169,6 +206,17 @@ final class OptionParser {
       }
     }
     return index + (takesValue ? 2 : 1);
+  }
+
+  private CommandException createUnknownOptionError(int index, String callerOptionNames) {
+    return new CommandException(
+        "unknown option %s; the options are %s%s"
+            .formatted(
+                arguments.quoteText(index),
+                callerOptionNames,
+                Arrays.stream(Option.values())
+                    .map(Option::name)
+                    .collect(Collectors.joining(", "))));
   }
 
   void requireValue(int optionIndex) {

@@ -3,18 +3,21 @@ package dev.currant.server.command;
 import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.ReadFormat;
+import dev.currant.server.request.ReadQuery;
 import dev.currant.server.request.ReadRequest;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.Confidence;
 import dev.currant.server.resp.RespWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ final class ReadCommands {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final ReadResult result = new ReadResult();
+  private final ReadQuery query;
   private final ReplyRow row;
   private int reservedBytes;
 
@@ -46,7 +50,8 @@ final class ReadCommands {
     this.writer = writer;
     this.settings = settings;
     this.dispatcher = dispatcher;
-    this.row = new ReplyRow(writer);
+    this.query = new ReadQuery(dispatcher);
+    this.row = new ReplyRow(writer, query);
     result.row = row;
   }
 
@@ -88,11 +93,16 @@ final class ReadCommands {
     batchAnswers.discardAnswers();
     options.deferredAnswers = batchAnswers;
     int start = writer.getSize();
-    int itemTotal = 0;
+    int existingKeyCount = 0;
     boolean readLocally = false;
     ReadRequest request = null;
     format.writeHeader(writer, endIndex - firstIndex);
-    row.setFormat(format, settings.maxReplyValueBytes);
+    boolean hasFieldNames = !format.hasMetadata() && endIndex < arguments.getCount();
+    query.setCommand(
+        format,
+        hasFieldNames ? arguments.copyRange(endIndex, arguments.getCount()) : List.of(),
+        settings);
+    row.beginCommand(settings.maxReplyValueBytes);
     for (int index = firstIndex; index < endIndex; index++) {
       if (replica != null && endIndex - firstIndex > 1) {
         prefetchKeys(replica, index, firstIndex, endIndex);
@@ -107,12 +117,12 @@ final class ReadCommands {
           && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;
-        itemTotal += format.measureItem(row.valueLength);
+        existingKeyCount += row.valueLength == Row.NO_VALUE ? 0 : 1;
         writeItem(format, start, replies);
       } else {
         row.discardItem();
         if (request == null) {
-          request = new ReadRequest(replies, dispatcher, session.keyOrder, settings, format);
+          request = new ReadRequest(replies, dispatcher, session.keyOrder, settings, query);
         }
         request.addKey(arguments.copyBytes(index), slot, writer.getSize() - start);
       }
@@ -121,12 +131,12 @@ final class ReadCommands {
       dispatcher.shard.mergeSessionClock(settings.token, replica);
     }
     if (request == null) {
-      format.writeTrailer(writer, itemTotal, settings.token);
+      format.writeTrailer(writer, existingKeyCount, settings.token);
       batchAnswers.commitAnswers();
     } else {
       batchAnswers.beginWait(dispatcher.shard::getStaleEstimateMark);
       batchAnswers = new DeferredAnswers();
-      request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
+      request.setEncodedItems(writer.removeBytes(start), existingKeyCount, settings);
     }
     return request;
   }

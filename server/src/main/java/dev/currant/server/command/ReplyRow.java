@@ -2,6 +2,7 @@ package dev.currant.server.command;
 
 import dev.currant.core.spi.Row;
 import dev.currant.server.request.ReadFormat;
+import dev.currant.server.request.ReadQuery;
 import dev.currant.server.resp.RespWriter;
 
 /**
@@ -11,17 +12,23 @@ import dev.currant.server.resp.RespWriter;
  */
 final class ReplyRow extends Row {
   private final RespWriter writer;
+  private final ReadQuery query;
   private ReadFormat format = ReadFormat.GET;
+  private boolean copiesToReply;
   private int itemStart;
   private int valueOffset;
 
-  ReplyRow(RespWriter writer) {
+  ReplyRow(RespWriter writer, ReadQuery query) {
     this.writer = writer;
+    this.query = query;
   }
 
-  void setFormat(ReadFormat format, int maxReplyValueBytes) {
-    this.format = format;
+  /** Prepares for the rows of the query's current command. */
+  void beginCommand(int maxReplyValueBytes) {
+    format = query.getFormat();
+    copiesToReply = format.showsStrings();
     maxValueBytes = format.hasValues() ? maxReplyValueBytes : 0;
+    valueOffset = 0;
   }
 
   void beginItem() {
@@ -30,6 +37,9 @@ final class ReplyRow extends Row {
 
   @Override
   public byte[] reserveValue(int length) {
+    if (!copiesToReply) {
+      return super.reserveValue(length);
+    }
     discardItem();
     format.writeItemHeader(writer);
     valueOffset = writer.reserveBulk(length);
@@ -44,13 +54,16 @@ final class ReplyRow extends Row {
 
   /** Leaves the accepted row's item in the writer, up to the end of its value. */
   void completeItem() {
-    if (valueLength == NO_VALUE || !format.hasValues()) {
-      discardItem();
-      format.writeValue(writer, null);
-    } else if (isValueOmitted()) {
-      discardItem();
-      format.writeValueLength(writer, valueLength);
+    if (copiesToReply && valueLength != NO_VALUE && !isValueOmitted()) {
+      if (query.showsStoredValue(isHash(), getDeadlineMillis())) {
+        return;
+      }
+      System.arraycopy(
+          writer.getBuffer(), valueOffset, super.reserveValue(valueLength), 0, valueLength);
     }
+
+    discardItem();
+    query.writeItem(writer, valueBuffer, valueLength, isHash(), getDeadlineMillis());
   }
 
   void discardItem() {

@@ -71,6 +71,11 @@ public abstract class PendingReply {
     startRequest();
   }
 
+  /** Returns the latency by which the connection's {@link PipelineWindow} judges the load. */
+  protected long measureWindowLatencyNanos(long nowNanos) {
+    return nowNanos - queuedNanos;
+  }
+
   /** Returns whether the request may wait at the read gate. */
   protected boolean isRead() {
     return false;

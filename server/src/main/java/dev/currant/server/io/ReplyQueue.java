@@ -196,7 +196,9 @@ public final class ReplyQueue {
       untaggedReplies.remove();
       if (reply.started) {
         window.observeReply(
-            reply.chargedBytes, clock.getMonotonicNanos() - reply.queuedNanos, untaggedBytes);
+            reply.chargedBytes,
+            reply.measureWindowLatencyNanos(clock.getMonotonicNanos()),
+            untaggedBytes);
       }
     }
     writer.setResp3(reply.resp3);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 public final class RequestMetrics {
   public final RequestHistogram reads = new RequestHistogram();
   public final RequestHistogram writes = new RequestHistogram();
+  public final RequestHistogram updates = new RequestHistogram();
   public final LongAdder commandCount = new LongAdder();
   public final FrequentKeys readKeys;
   public final FrequentKeys writtenKeys;
@@ -28,9 +29,8 @@ public final class RequestMetrics {
     slowLog = new SlowLog(slowLogThresholdNanos, clock);
   }
 
-  public RequestSample createSample(boolean isWrite, long arrivalNanos, int weight) {
-    return new RequestSample(
-        clock, isWrite ? writes : reads, refusedKeys, waitingKeys, arrivalNanos, weight);
+  public RequestSample createSample(RequestHistogram histogram, long arrivalNanos, int weight) {
+    return new RequestSample(clock, histogram, refusedKeys, waitingKeys, arrivalNanos, weight);
   }
 
   /** Adds the fields of {@code INFO}. */
@@ -38,9 +38,10 @@ public final class RequestMetrics {
     fields.put("reads_refused", refusedKeys.getTotalCount());
     fields.put("read_latency_us", reads.formatBuckets());
     fields.put("write_latency_us", writes.formatBuckets());
+    fields.put("update_latency_us", updates.formatBuckets());
     fields.put(
         "request_errors",
-        Stream.of(reads, writes)
+        Stream.of(reads, writes, updates)
             .flatMap(histogram -> histogram.getErrorCounts().values().stream())
             .mapToLong(Long::longValue)
             .sum());

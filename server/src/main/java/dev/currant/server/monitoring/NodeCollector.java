@@ -140,7 +140,13 @@ final class NodeCollector {
             .name(PREFIX + "request_duration_seconds")
             .help("From the socket read to the reply; sampled.");
     Map<Labels, Long> errorCounts = new HashMap<>();
-    Map.of("read", services.metrics().reads, "write", services.metrics().writes)
+    Map.of(
+            "read",
+            services.metrics().reads,
+            "write",
+            services.metrics().writes,
+            "update",
+            services.metrics().updates)
         .forEach(
             (operation, histogram) -> {
               Labels labels = Labels.of("operation", operation);

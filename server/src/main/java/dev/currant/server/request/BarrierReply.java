@@ -32,7 +32,7 @@ public abstract class BarrierReply extends PendingReply {
     completeReply();
   }
 
-  protected final void completeError(ErrorCode code, String detail) {
+  protected void completeError(ErrorCode code, String detail) {
     completeWith(writer -> writer.writeError(code, detail));
   }
 }

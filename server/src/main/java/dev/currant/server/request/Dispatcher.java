@@ -7,6 +7,8 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaProvider;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** The parts of one I/O thread that execute requests. Owned by that thread. */
 public final class Dispatcher implements KeyLane.Runner {
@@ -21,12 +23,18 @@ public final class Dispatcher implements KeyLane.Runner {
       IoThread thread,
       ReplicaProvider replicas,
       Forwarder forwarder,
-      HandbackFence handbackFence) {
+      HandbackFence handbackFence,
+      RandomGenerator random) {
     this.thread = thread;
     this.shard = new LocalShard(config, replicas, thread.getEventLoop(), forwarder, handbackFence);
     this.remoteCalls =
         new RemoteCalls(
-            getClock(), thread.getEventLoop(), forwarder, shard::getSlotMap, shard.getIndex());
+            getClock(),
+            thread.getEventLoop(),
+            forwarder,
+            shard::getSlotMap,
+            shard.getIndex(),
+            random);
     this.reads = new ReadRouter(config, thread, shard, remoteCalls, handbackFence);
     this.writes = new WriteRouter(thread, shard, forwarder, remoteCalls);
   }
@@ -45,7 +53,8 @@ public final class Dispatcher implements KeyLane.Runner {
   }
 
   /** Runs {@code task} on the I/O thread. Thread-safe. */
-  void executeTask(Runnable task) {
+  @Override
+  public void executeTask(Runnable task) {
     thread.getEventLoop().execute(task);
   }
 
@@ -80,6 +89,13 @@ public final class Dispatcher implements KeyLane.Runner {
   @Override
   public void attemptWrite(Operation write, WriteRoute route) {
     writes.attemptWrite(write, route);
+  }
+
+  /** Returns the time with which the local shard compares deadlines. */
+  long getShardClockMillis() {
+    LocalReplicaView view = shard.getServingView();
+    return TimeUnit.NANOSECONDS.toMillis(
+        view == null ? getClock().getWallNanos() : view.instance().replica().getShardClock());
   }
 
   public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {

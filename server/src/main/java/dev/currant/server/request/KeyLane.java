@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *       token for one whose row may be unsettled.
  *   <li>Consecutive writes run together if they take the same route, and that keeps their order. Of
  *       a waiting run of writes that report no version, only the last is executed.
+ *   <li>An update runs alone, but takes the writes that wait directly behind it into its {@link
+ *       UpdateGroup}.
  *   <li>A refused write waits for the outcomes of those that run. It then starts again, unless a
  *       later one may have got a version.
  * </ul>
@@ -27,6 +29,9 @@ final class KeyLane {
   interface Runner {
     /** Makes the reads that start from now on follow every operation that has ended. */
     void beginPipeline();
+
+    /** Runs {@code task} after the connection's commands that have already arrived. */
+    void executeTask(Runnable task);
 
     void startRead(Operation read);
 
@@ -56,6 +61,9 @@ final class KeyLane {
 
   private boolean advancing;
 
+  /** Whether the first update waits for the commands that arrived with it. */
+  private boolean collectingGroup;
+
   KeyLane(Runner runner, Runnable emptyListener) {
     this.runner = runner;
     this.emptyListener = emptyListener;
@@ -65,6 +73,16 @@ final class KeyLane {
     operation.lane = this;
     operation.sequence = ++lastSequence;
     waiting.add(operation);
+    if (operation.group != null && operation.sequence == 1) {
+      collectingGroup = true;
+      runner.executeTask(this::startFirstGroup);
+    }
+    advanceLane();
+  }
+
+  private void startFirstGroup() {
+    collectingGroup = false;
+    runner.beginPipeline();
     advanceLane();
   }
 
@@ -105,6 +123,10 @@ final class KeyLane {
 
   private static void finishWrite(Operation write) {
     Outcome outcome = write.getOutcome();
+    if (write.group != null) {
+      write.group.finishMembers(outcome);
+      return;
+    }
     for (Operation each = write; each != null; each = each.replacedWrite) {
       each.outcome = outcome;
       each.request.finishOperation();
@@ -113,7 +135,7 @@ final class KeyLane {
 
   /** Finishes and starts all operations that can. A nested call leaves that to the outer one. */
   private void advanceLane() {
-    if (advancing) {
+    if (advancing || collectingGroup) {
       return;
     }
     advancing = true;
@@ -206,13 +228,13 @@ final class KeyLane {
       return true;
     }
     WriteRoute route = runner.selectRoute(write);
-    if (runningWriteCount > 0 && !route.equals(openRoute)) {
+    if (runningWriteCount > 0 && (write.group != null || !route.equals(openRoute))) {
       return false;
     }
-    Operation executed = removeWaitingRun();
+    Operation executed = write.group == null ? removeWaitingRun() : removeGroup(write.group);
     executed.running = true;
     executed.startedEarly = runningWriteCount++ > 0;
-    openRoute = route.keepsOrder() ? route : null;
+    openRoute = route.keepsOrder() && write.group == null ? route : null;
     runner.attemptWrite(executed, route);
     return true;
   }
@@ -230,6 +252,16 @@ final class KeyLane {
           "cannot read the key: " + write.precondition.getOutcome().errorDetail);
     }
     return null;
+  }
+
+  /** Removes the next update, and moves the writes that may follow it into its {@code group}. */
+  private Operation removeGroup(UpdateGroup group) {
+    Operation first = waiting.remove();
+    while (!waiting.isEmpty()
+        && (waiting.element().outcome != null || group.tryAddMember(waiting.element()))) {
+      waiting.remove();
+    }
+    return first;
   }
 
   /** Removes the next write to execute, and those that it replaces. */

@@ -67,7 +67,7 @@ abstract class KeyRequest extends PendingReply {
   }
 
   /** With {@code BEFORE}, the client itself orders its later writes after this one. */
-  private boolean hasBeforeClock() {
+  final boolean hasBeforeClock() {
     return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK;
   }
 
@@ -217,6 +217,9 @@ abstract class KeyRequest extends PendingReply {
   private @Nullable KeyLanes selectLanes() {
     if (!settings.tagged) {
       return connectionOrder.untaggedLanes;
+    } else if (settings.options.requestId != 0) {
+      // Its sender may repeat the update at another node, and so orders it by itself.
+      return null;
     } else if (settings.local && !settings.options.bulk && !isRead()) {
       return connectionOrder.localWriteLanes;
     }

@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Expiry;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
@@ -175,6 +176,11 @@ public final class LocalShard {
   RequestOptions copyOptions(RequestSettings settings, long remainingNanos) {
     RequestOptions options = prepareOptions(settings).copyOptions();
     options.timeoutNanos = remainingNanos;
+    if (settings.expiry.kind() == Expiry.Kind.RELATIVE) {
+      options.ttlMillis = settings.expiry.millis();
+    } else if (settings.expiry.kind() == Expiry.Kind.ABSOLUTE) {
+      options.attributes = options.attributes.withDeadline(settings.expiry.millis());
+    }
     options.afterClock = Math.max(options.afterClock, writeFence.getAfterClock());
     return options;
   }

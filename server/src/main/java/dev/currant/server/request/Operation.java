@@ -2,10 +2,12 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.time.Times;
+import dev.currant.core.update.Update;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** One read, write or delete of one key, as part of a request. Owned by the I/O thread. */
+/** One read, write, delete or update of one key, as part of a request. Owned by the I/O thread. */
 final class Operation {
   static final String EXPIRED_IN_QUEUE = "the deadline passed in a queue";
 
@@ -18,6 +20,12 @@ final class Operation {
 
   /** Null for a read or a delete. */
   final byte @Nullable [] value;
+
+  /** Null unless this write is an atomic update. */
+  @Nullable List<Update> updates;
+
+  /** The writes for which this update is routed, starting with itself. */
+  @Nullable UpdateGroup group;
 
   /** Where a read's item belongs among the request's already encoded bytes. */
   int replyOffset;
@@ -95,6 +103,11 @@ final class Operation {
     }
   }
 
+  /** Returns whether the sender has given up this write, or one of its group. Thread-safe. */
+  boolean wasAbandoned() {
+    return group == null ? request.wasAbandoned() : group.wasAbandoned();
+  }
+
   void cancelWaitTimer() {
     if (waitTimer != null) {
       waitTimer.cancel(false);
@@ -103,7 +116,10 @@ final class Operation {
   }
 
   int getSizeBytes() {
-    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    return OVERHEAD_BYTES
+        + key.length
+        + (updates == null ? 0 : UpdateGroup.measureUpdates(updates))
+        + (value == null ? 0 : value.length);
   }
 
   void completeOperation(Outcome result) {

@@ -1,8 +1,11 @@
 package dev.currant.server.request;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.update.KeyState;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ReadPath;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result or the error of one read or write. Immutable. */
@@ -17,56 +20,82 @@ final class Outcome {
   /** {@link Row#NO_VALUE} if the key has no value. */
   final int valueLength;
 
+  final boolean isHash;
+  final long deadlineMillis;
   final int confidenceBillionths;
   final ReadPath path;
+
+  /** Empty unless this is the outcome of updates. */
+  final List<UpdateReply> updateReplies;
 
   private Outcome(
       @Nullable ErrorCode errorCode,
       String errorDetail,
       long version,
-      byte @Nullable [] value,
-      int valueLength,
-      int confidenceBillionths,
-      ReadPath path) {
+      List<UpdateReply> updateReplies) {
     this.errorCode = errorCode;
     this.errorDetail = errorDetail;
     this.version = version;
+    this.updateReplies = updateReplies;
+    this.value = null;
+    this.valueLength = Row.NO_VALUE;
+    this.isHash = false;
+    this.deadlineMillis = KeyState.NO_DEADLINE;
+    this.confidenceBillionths = 0;
+    this.path = ReadPath.QUORUM;
+  }
+
+  /** Creates the result of a read. */
+  Outcome(
+      long version,
+      byte @Nullable [] value,
+      int valueLength,
+      boolean isHash,
+      long deadlineMillis,
+      int confidenceBillionths,
+      ReadPath path) {
+    this.errorCode = null;
+    this.errorDetail = "";
+    this.updateReplies = List.of();
+    this.version = version;
     this.value = value;
     this.valueLength = valueLength;
+    this.isHash = isHash;
+    this.deadlineMillis = deadlineMillis;
     this.confidenceBillionths = confidenceBillionths;
     this.path = path;
   }
 
-  static Outcome createRead(
-      long version, byte @Nullable [] value, int confidenceBillionths, ReadPath path) {
-    int valueLength = value == null ? Row.NO_VALUE : value.length;
-    return new Outcome(null, "", version, value, valueLength, confidenceBillionths, path);
-  }
-
-  static Outcome createReadWithoutValue(
-      long version, int valueLength, int confidenceBillionths, ReadPath path) {
-    return new Outcome(null, "", version, null, valueLength, confidenceBillionths, path);
-  }
-
   /** May keep the buffer of {@code row}. */
   static Outcome createRead(Row row, int confidenceBillionths, ReadPath path) {
-    if (row.isValueOmitted()) {
-      return createReadWithoutValue(row.version, row.valueLength, confidenceBillionths, path);
+    byte[] value = null;
+    if (!row.isValueOmitted()) {
+      value = row.valueLength == row.valueBuffer.length ? row.valueBuffer : row.copyValue();
     }
-    byte[] value = row.valueLength == row.valueBuffer.length ? row.valueBuffer : row.copyValue();
-    return createRead(row.version, value, confidenceBillionths, path);
+    return new Outcome(
+        row.version,
+        value,
+        row.valueLength,
+        row.isHash(),
+        row.getDeadlineMillis(),
+        confidenceBillionths,
+        path);
   }
 
   static Outcome createWrite(long version) {
-    return createRead(version, null, 0, ReadPath.QUORUM);
+    return new Outcome(null, "", version, List.of());
+  }
+
+  static Outcome createUpdate(List<UpdateReply> replies) {
+    return new Outcome(null, "", replies.getLast().version(), replies);
   }
 
   static Outcome createFailure(ErrorCode code, String detail) {
-    return new Outcome(code, detail, 0, null, Row.NO_VALUE, 0, ReadPath.QUORUM);
+    return new Outcome(code, detail, 0, List.of());
   }
 
   Outcome copyWithConfidence(int newBillionths, ReadPath newPath) {
-    return new Outcome(errorCode, errorDetail, version, value, valueLength, newBillionths, newPath);
+    return new Outcome(version, value, valueLength, isHash, deadlineMillis, newBillionths, newPath);
   }
 
   boolean isValueOmitted() {

@@ -1,10 +1,8 @@
 package dev.currant.server.request;
 
-import dev.currant.core.spi.Row;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.resp.RespWriter;
-import org.jspecify.annotations.Nullable;
 
 /** The reply shape of each read command. */
 public enum ReadFormat {
@@ -13,6 +11,15 @@ public enum ReadFormat {
   EXISTS,
   STRLEN,
   TYPE,
+  TTL,
+  PTTL,
+  HGET,
+  HMGET,
+  HGETALL,
+  HEXISTS,
+  HLEN,
+  HKEYS,
+  HVALS,
   CGET,
   CMGET;
 
@@ -29,26 +36,21 @@ public enum ReadFormat {
 
   /** Returns false if the reply needs at most the lengths of the values. */
   public boolean hasValues() {
-    return this != EXISTS && this != STRLEN && this != TYPE;
+    return this != EXISTS && this != STRLEN && this != TYPE && this != TTL && this != PTTL;
   }
 
-  /** Writes the value, or nil, and what precedes it. */
-  public void writeValue(RespWriter writer, byte @Nullable [] value) {
-    writeItemHeader(writer);
-    if (!hasValues()) {
-      return;
-    }
-    if (value == null) {
-      writer.writeNull();
-    } else {
-      writer.writeBulk(value);
-    }
+  /** Returns whether an item shows a string's value as it is stored. */
+  public boolean showsStrings() {
+    return this == GET || this == MGET || hasMetadata();
   }
 
-  /** As {@link #writeValue}, for a value that exceeds {@code MAXVALUE}. */
-  public void writeValueLength(RespWriter writer, int valueLength) {
-    writeItemHeader(writer);
-    writer.writeInteger(valueLength);
+  /** Returns false if an existing key of that type gets {@code WRONGTYPE}. */
+  boolean acceptsType(boolean isHash) {
+    return switch (this) {
+      case GET, STRLEN -> !isHash;
+      case HGET, HMGET, HGETALL, HEXISTS, HLEN, HKEYS, HVALS -> isHash;
+      case MGET, EXISTS, TYPE, TTL, PTTL, CGET, CMGET -> true;
+    };
   }
 
   /** Writes what precedes a value. */
@@ -70,18 +72,11 @@ public enum ReadFormat {
     writer.writeRaw(ENCODED_PATHS[getPathIndex(path)]);
   }
 
-  /** Returns an item's share of the total that a reply without values reports. */
-  public int measureItem(int valueLength) {
-    return valueLength == Row.NO_VALUE ? 0 : this == STRLEN ? valueLength : 1;
-  }
-
-  public void writeTrailer(RespWriter writer, int itemTotal, SessionToken token) {
+  public void writeTrailer(RespWriter writer, int existingKeyCount, SessionToken token) {
     if (hasMetadata()) {
       writer.writeToken(token);
-    } else if (this == TYPE) {
-      writer.writeStatus(itemTotal == 0 ? "none" : "string");
-    } else if (!hasValues()) {
-      writer.writeInteger(itemTotal);
+    } else if (this == EXISTS) {
+      writer.writeInteger(existingKeyCount);
     }
   }
 

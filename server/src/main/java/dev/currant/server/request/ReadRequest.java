@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.DeferredAnswers;
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.io.ReplyQueue;
@@ -23,7 +24,10 @@ public final class ReadRequest extends KeyRequest {
   /** A waiting read copies a value of up to this size at once; it is about the read's own size. */
   private static final int MAX_EAGER_VALUE_BYTES = 1024;
 
+  private static final byte[] NO_BYTES = {};
+
   private final Dispatcher dispatcher;
+  private final ReadQuery query;
   private final ReadFormat format;
   private final List<Operation> readsWithoutValues = new ArrayList<>();
   private long omittedValueBytes;
@@ -31,8 +35,8 @@ public final class ReadRequest extends KeyRequest {
   private int forwardedShardIndex;
   private boolean fetchAbandoned;
   private int unansweredCount;
-  private byte[] encodedItems = {};
-  private int itemTotal;
+  private byte[] encodedItems = NO_BYTES;
+  private int existingKeyCount;
   private long replyBytes;
 
   public ReadRequest(
@@ -40,10 +44,11 @@ public final class ReadRequest extends KeyRequest {
       Dispatcher dispatcher,
       KeyOrder order,
       RequestSettings settings,
-      ReadFormat format) {
+      ReadQuery query) {
     super(queue, dispatcher, order, settings);
     this.dispatcher = dispatcher;
-    this.format = format;
+    this.query = query.copyQuery(settings);
+    this.format = query.getFormat();
     this.settings.options.maxValueBytes = format.hasValues() ? MAX_EAGER_VALUE_BYTES : 0;
   }
 
@@ -56,9 +61,9 @@ public final class ReadRequest extends KeyRequest {
   }
 
   /** Takes the reply's header and the items that were read at once, after their session clock. */
-  public void setEncodedItems(byte[] items, int encodedItemTotal, RequestSettings current) {
+  public void setEncodedItems(byte[] items, int encodedExistingKeyCount, RequestSettings current) {
     encodedItems = items;
-    itemTotal = encodedItemTotal;
+    existingKeyCount = encodedExistingKeyCount;
     replyBytes = items.length;
     settings.token.mergeToken(current.token);
   }
@@ -170,7 +175,7 @@ public final class ReadRequest extends KeyRequest {
 
   @Override
   protected long getSizeBytes() {
-    return super.getSizeBytes() + encodedItems.length;
+    return super.getSizeBytes() + query.getSizeBytes() + encodedItems.length;
   }
 
   @Override
@@ -196,7 +201,7 @@ public final class ReadRequest extends KeyRequest {
       }
     }
     writer.writeRaw(encodedItems, offset, encodedItems.length - offset);
-    format.writeTrailer(writer, itemTotal, settings.token);
+    format.writeTrailer(writer, existingKeyCount, settings.token);
     if (batchAnswers != null && !wasAbandoned()) {
       batchAnswers.commitAnswers();
     }
@@ -207,12 +212,9 @@ public final class ReadRequest extends KeyRequest {
   }
 
   private void writeItem(RespWriter writer, Outcome outcome) {
-    itemTotal += format.measureItem(outcome.valueLength);
-    if (exceedsMaxValue(outcome)) {
-      format.writeValueLength(writer, outcome.valueLength);
-    } else {
-      format.writeValue(writer, outcome.value);
-    }
+    existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
+    byte[] value = outcome.value == null ? NO_BYTES : outcome.value;
+    query.writeItem(writer, value, outcome.valueLength, outcome.isHash, outcome.deadlineMillis);
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(writer, outcome.version, outcome.confidenceBillionths, outcome.path);
     }

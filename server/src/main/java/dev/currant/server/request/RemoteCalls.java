@@ -2,6 +2,11 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.Row;
+import dev.currant.core.update.Expiry;
+import dev.currant.core.update.KeyState;
+import dev.currant.core.update.UpdateCodec;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
@@ -16,6 +21,7 @@ import dev.currant.server.forward.Forwarder;
 import dev.currant.server.resp.Confidence;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.RespWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Translates operations to commands for other nodes, and back. Owned by one I/O thread. */
@@ -57,6 +64,7 @@ final class RemoteCalls {
   private final Supplier<SlotMap> slotMaps;
   private final int localShardIndex;
   private final ForwardedVersions versions;
+  private final RandomGenerator random;
   private final RespWriter writer = new RespWriter();
   private final Map<Integer, ArrayDeque<Call>> itemsByShard = new HashMap<>();
   private @Nullable KeyRequest pagedRequest;
@@ -68,7 +76,9 @@ final class RemoteCalls {
       Executor ioExecutor,
       Forwarder forwarder,
       Supplier<SlotMap> slotMaps,
-      int localShardIndex) {
+      int localShardIndex,
+      RandomGenerator random) {
+    this.random = random;
     this.localShardIndex = localShardIndex;
     this.versions = new ForwardedVersions(clock.getMonotonicNanos());
     this.clock = clock;
@@ -143,16 +153,19 @@ final class RemoteCalls {
   private void sendOperation(int shardIndex, Call call) {
     Operation operation = call.operation;
     RequestSettings settings = operation.request.settings;
-    addArgument(!operation.write ? "CGET" : operation.value == null ? "CDEL" : "CSET");
-    addArgument(operation.key);
-    if (operation.value != null) {
-      addArgument(operation.value);
-    }
     if (operation.write) {
+      addWrite(operation);
       addWriteOptions(settings.options);
+      if (operation.group != null && !settings.local && settings.options.requestId == 0) {
+        addArgument("REQUESTID");
+        addArgument(random.nextLong(1, Long.MAX_VALUE));
+      }
     } else {
+      addArgument("CGET");
+      addArgument(operation.key);
       addReadOptions(operation);
     }
+
     sendCommand(
         shardIndex,
         settings,
@@ -207,7 +220,40 @@ final class RemoteCalls {
         });
   }
 
+  private void addWrite(Operation write) {
+    addArgument(write.group != null ? "UPDATEGROUP" : write.value == null ? "CDEL" : "CSET");
+    addArgument(write.key);
+    if (write.group != null) {
+      addChunks(UpdateCodec.encodeUpdates(write.group.copyUpdates()));
+    } else if (write.value != null) {
+      addArgument(write.value);
+    }
+
+    Expiry expiry = write.request.settings.expiry;
+    if (expiry.setsDeadline()) {
+      addArgument(expiry.kind() == Expiry.Kind.RELATIVE ? "PX" : "PXAT");
+      addArgument(expiry.millis());
+    }
+  }
+
+  /** Adds a count, and {@code bytes} in that many arguments of the largest size. */
+  private void addChunks(byte[] bytes) {
+    addArgument(Math.ceilDiv(bytes.length, Limits.MAX_VALUE_BYTES));
+    for (int offset = 0; offset < bytes.length; offset += Limits.MAX_VALUE_BYTES) {
+      writer.writeBulk(bytes, offset, Math.min(Limits.MAX_VALUE_BYTES, bytes.length - offset));
+      argumentCount++;
+    }
+  }
+
   private void addWriteOptions(RequestOptions options) {
+    if (options.requestId != 0) {
+      addArgument("REQUESTID");
+      addArgument(options.requestId);
+    }
+    if (options.firstAfterClock != 0) {
+      addArgument("FIRSTAFTER");
+      addArgument(options.firstAfterClock);
+    }
     if (options.backfill) {
       addArgument("BACKFILL");
     }
@@ -323,7 +369,7 @@ final class RemoteCalls {
     if (operation != null && operation.write) {
       request.keyHash = KeyHash.hashKey(operation.key);
       request.abandonmentCheck =
-          operation.request.canBeAbandoned() ? operation.request::wasAbandoned : null;
+          operation.request.canBeAbandoned() ? operation::wasAbandoned : null;
     } else {
       request.expectsImmediateReply = operation != null && !settings.options.quorum;
     }
@@ -353,12 +399,24 @@ final class RemoteCalls {
       if (reply.getErrorCode() == null) {
         mergeReplyToken(operation.request.settings.token, reply);
       }
-      return parseItem(reply, operation.write);
+      return operation.group == null || reply.getErrorCode() != null
+          ? parseItem(reply, operation.write)
+          : parseGroupReply(operation.group, reply);
     } catch (IllegalArgumentException exception) {
       return Outcome.createFailure(
           operation.write ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           describeInvalidReply(exception));
     }
+  }
+
+  private static Outcome parseGroupReply(UpdateGroup group, Reply reply) {
+    List<UpdateReply> replies =
+        UpdateCodec.decodeReplies(ByteBuffer.wrap(reply.getElement(0).getBytes()));
+    if (replies.size() != group.getUpdateCount()) {
+      throw new IllegalArgumentException(
+          "%d replies for %d updates".formatted(replies.size(), group.getUpdateCount()));
+    }
+    return Outcome.createUpdate(replies);
   }
 
   private static List<Outcome> parsePage(SessionToken token, Reply reply, int keyCount) {
@@ -391,10 +449,20 @@ final class RemoteCalls {
     Reply value = item.getElement(0);
     long version = parseVersion(item.getElement(1));
     ReadPath path = parsePath(item.getElement(3).getText());
-    return value.isInteger()
-        ? Outcome.createReadWithoutValue(
-            version, Integer.parseInt(value.getText()), billionths, path)
-        : Outcome.createRead(version, value.isNil() ? null : value.getBytes(), billionths, path);
+    boolean isHash = false;
+    long deadlineMillis = KeyState.NO_DEADLINE;
+    if (value.isArray()) {
+      isHash = value.getElement(1).getText().equals("1");
+      deadlineMillis = Long.parseLong(value.getElement(2).getText());
+      value = value.getElement(0);
+    }
+
+    byte[] bytes = value.isNil() || value.isInteger() ? null : value.getBytes();
+    int length =
+        bytes != null
+            ? bytes.length
+            : value.isNil() ? Row.NO_VALUE : Integer.parseInt(value.getText());
+    return new Outcome(version, bytes, length, isHash, deadlineMillis, billionths, path);
   }
 
   static long parseVersion(Reply reply) {

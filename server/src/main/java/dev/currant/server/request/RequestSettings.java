@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Expiry;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
@@ -71,6 +72,9 @@ public final class RequestSettings {
   /** Names a forwarded write for {@code CANCELWRITE}, or is {@link #NO_WRITE_ID}. */
   public long writeId;
 
+  /** The deadline that a plain write gives its row. */
+  public Expiry expiry = Expiry.NONE;
+
   public long arrivalNanos;
 
   /** The I/O thread's stall count before the command can have been sent. */
@@ -112,6 +116,9 @@ public final class RequestSettings {
     options.afterClock = WriteFence.NO_AFTER_CLOCK;
     options.beforeClock = WriteFence.NO_BEFORE_CLOCK;
     options.maxReplacedVersion = Versions.MAX_VERSION;
+    options.requestId = 0;
+    options.firstAfterClock = 0;
+    expiry = Expiry.NONE;
   }
 
   /** Takes what {@link #resetOptions} resets from {@code source}, and merges its token. */
@@ -141,6 +148,8 @@ public final class RequestSettings {
     options.afterClock = source.options.afterClock;
     options.beforeClock = source.options.beforeClock;
     options.maxReplacedVersion = source.options.maxReplacedVersion;
+    options.requestId = source.options.requestId;
+    options.firstAfterClock = source.options.firstAfterClock;
     token.mergeToken(source.token);
   }
 
@@ -167,7 +176,12 @@ public final class RequestSettings {
     return (explicitDeadline ? arrivalNanos : nowNanos) + options.timeoutNanos;
   }
 
-  RequestSettings copySettings() {
+  /** Returns whether the sender needs a row's stored value, type and deadline. */
+  boolean repliesWithAttributes() {
+    return maxReplyValueBytes != NO_MAX_VALUE;
+  }
+
+  public RequestSettings copySettings() {
     RequestSettings copy =
         new RequestSettings(tagged ? token.copyToken() : token, options.copyOptions());
     copy.confidenceBillionths = confidenceBillionths;
@@ -185,6 +199,7 @@ public final class RequestSettings {
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;
     copy.writeId = writeId;
+    copy.expiry = expiry;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;
     return copy;

@@ -10,6 +10,7 @@ import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
@@ -31,6 +32,14 @@ public final class ScanRequest extends ShardPageRequest {
   /** The elements are keys, or alternating keys and values. */
   private record Page(long nextCursor, List<byte[]> elements) {}
 
+  /** Takes the outcome of a page that is part of a larger request. */
+  interface PageListener {
+    void receivePage(long nextCursor, List<byte[]> keys);
+
+    void receiveError(ErrorCode code, String detail);
+  }
+
+  private @Nullable PageListener listener;
   private final Query query;
   private final long cursor;
 
@@ -183,14 +192,35 @@ public final class ScanRequest extends ShardPageRequest {
         || (hasMoved && replica.instance().replica().getGeneration().getErasureClock() > 0);
   }
 
+  /** Starts a request that is in no reply queue. */
+  void startPage(PageListener pageListener) {
+    listener = pageListener;
+    startRequest();
+  }
+
+  @Override
+  protected void completeError(ErrorCode code, String detail) {
+    if (listener == null) {
+      super.completeError(code, detail);
+    } else {
+      listener.receiveError(code, detail);
+    }
+  }
+
   private void completePage(Page page) {
+    long nextCursor =
+        page.nextCursor() == 0
+            ? 0
+            : skipExcludedSlots(page.nextCursor(), query, dispatcher) % END_CURSOR;
+    if (listener != null) {
+      listener.receivePage(nextCursor, page.elements());
+      return;
+    }
+
     completeWith(
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
-          writer.writeBulkNumber(
-              page.nextCursor() == 0
-                  ? 0
-                  : skipExcludedSlots(page.nextCursor(), query, dispatcher) % END_CURSOR);
+          writer.writeBulkNumber(nextCursor);
           writer.writeArrayHeader(page.elements().size());
           page.elements().forEach(writer::writeBulk);
           if (query.withToken()) {

@@ -12,6 +12,7 @@ import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Takes each attempt of a write to the local replica or to another node. The write's {@link
@@ -77,6 +78,9 @@ final class WriteRouter {
   void attemptWrite(Operation write, WriteRoute route) {
     long nowNanos = clock.getMonotonicNanos();
     write.startDeadline(nowNanos);
+    if (write.group != null) {
+      write.group.startDeadlines(nowNanos);
+    }
     write.cancelWaitTimer();
     if (rejectLateWrite(write, nowNanos)) {
       return;
@@ -141,10 +145,17 @@ final class WriteRouter {
     inheritWriteFence(shard.getIndex(), write.slot);
     RequestOptions options =
         shard.copyOptions(write.request.settings, write.deadlineNanos - nowNanos);
-    replica
-        .instance()
-        .replica()
-        .submitWrite(write.key, write.value, options, new LocalWrite(write, replica));
+    Replica coordinator = replica.instance().replica();
+    if (write.group == null) {
+      coordinator.submitWrite(
+          write.key, write.value, options, new LocalWrite<>(write, replica, Outcome::createWrite));
+    } else {
+      coordinator.submitUpdates(
+          write.key,
+          write.group.copyUpdates(),
+          options,
+          new LocalWrite<>(write, replica, Outcome::createUpdate));
+    }
   }
 
   private void forwardWrite(Operation write, int shardIndex) {
@@ -232,28 +243,30 @@ final class WriteRouter {
   }
 
   /** Runs on any thread. */
-  private final class LocalWrite implements RequestCallback<Long> {
+  private final class LocalWrite<T> implements RequestCallback<T> {
     private final Operation write;
     private final LocalReplicaView replica;
+    private final Function<T, Outcome> outcomeFactory;
 
-    LocalWrite(Operation write, LocalReplicaView replica) {
+    LocalWrite(Operation write, LocalReplicaView replica, Function<T, Outcome> outcomeFactory) {
+      this.outcomeFactory = outcomeFactory;
       this.write = write;
       this.replica = replica;
     }
 
     @Override
     public boolean isAbandoned() {
-      return write.request.wasAbandoned();
+      return write.wasAbandoned();
     }
 
     @Override
-    public void onSuccess(Long version) {
+    public void onSuccess(T result) {
       thread
           .getEventLoop()
           .execute(
               () -> {
                 shard.mergeSessionClock(write.request.settings.token, replica);
-                write.completeOperation(Outcome.createWrite(version));
+                write.completeOperation(outcomeFactory.apply(result));
               });
     }
 

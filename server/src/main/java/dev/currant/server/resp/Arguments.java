@@ -2,6 +2,8 @@ package dev.currant.server.resp;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A view of one command of a {@link ParsedCommands}; index 0 is the command's name. The bytes are
@@ -49,6 +51,10 @@ public final class Arguments {
     return Arrays.copyOfRange(getBuffer(), getOffset(index), getOffset(index) + getLength(index));
   }
 
+  public List<byte[]> copyRange(int firstIndex, int endIndex) {
+    return IntStream.range(firstIndex, endIndex).mapToObj(this::copyBytes).toList();
+  }
+
   public String getText(int index) {
     return new String(getBuffer(), getOffset(index), getLength(index), StandardCharsets.UTF_8);
   }
@@ -64,9 +70,14 @@ public final class Arguments {
 
   /** Returns the beginning of an argument in quotes, for an error message. */
   public String quoteText(int index) {
+    return "'" + abbreviateText(index) + "'";
+  }
+
+  /** As {@link #quoteText}, without the quotes. */
+  public String abbreviateText(int index) {
     int length = Math.min(getLength(index), MAX_QUOTED_BYTES);
     String text = new String(getBuffer(), getOffset(index), length, StandardCharsets.UTF_8);
-    return "'" + text + (length < getLength(index) ? "...'" : "'");
+    return length < getLength(index) ? text + "..." : text;
   }
 
   /** Parses a decimal integer within non-negative bounds, or throws an error that has its name. */

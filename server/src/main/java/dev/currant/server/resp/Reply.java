@@ -88,6 +88,10 @@ public final class Reply {
     return integer;
   }
 
+  public boolean isArray() {
+    return elements != null;
+  }
+
   public boolean isNil() {
     return elements == null && bytes == null;
   }

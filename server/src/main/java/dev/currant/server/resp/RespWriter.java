@@ -5,6 +5,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.resp.RespEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes replies in RESP2 or RESP3. Reused by one thread. */
 public final class RespWriter extends RespEncoder {
@@ -52,6 +53,14 @@ public final class RespWriter extends RespEncoder {
 
   public void writeNull() {
     writeRaw(resp3 ? RESP3_NULL : RESP2_NULL);
+  }
+
+  public void writeBulkOrNull(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      writeNull();
+    } else {
+      writeBulk(bytes);
+    }
   }
 
   /** Writes a simple string; control characters in {@code text} become spaces. */

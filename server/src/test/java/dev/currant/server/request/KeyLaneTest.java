@@ -94,6 +94,11 @@ final class KeyLaneTest implements KeyLane.Runner {
   public void beginPipeline() {}
 
   @Override
+  public void executeTask(Runnable task) {
+    task.run();
+  }
+
+  @Override
   public void startRead(Operation read) {
     attempts.add(read);
   }

@@ -1,0 +1,131 @@
+package dev.currant.server.request;
+
+import dev.currant.core.spi.Row;
+import dev.currant.core.update.KeyState;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.resp.RespWriter;
+import java.util.List;
+
+/** Encodes the part of each row that one read command asks for. Owned by one I/O thread. */
+public final class ReadQuery {
+  private static final int MISSING_KEY_TTL = -2;
+  private static final int PERSISTENT_KEY_TTL = -1;
+
+  private final Dispatcher dispatcher;
+  private ReadFormat format = ReadFormat.GET;
+  private List<byte[]> fieldNames = List.of();
+  private int maxValueBytes;
+  private boolean withAttributes;
+
+  public ReadQuery(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  public void setCommand(
+      ReadFormat newFormat, List<byte[]> newFieldNames, RequestSettings settings) {
+    format = newFormat;
+    fieldNames = newFieldNames;
+    maxValueBytes = settings.maxReplyValueBytes;
+    withAttributes = settings.repliesWithAttributes();
+  }
+
+  public ReadFormat getFormat() {
+    return format;
+  }
+
+  ReadQuery copyQuery(RequestSettings settings) {
+    ReadQuery copy = new ReadQuery(dispatcher);
+    copy.setCommand(format, fieldNames, settings);
+    return copy;
+  }
+
+  long getSizeBytes() {
+    long sizeBytes = 0;
+    for (int index = 0; index < fieldNames.size(); index++) {
+      sizeBytes += 3 * Long.BYTES + fieldNames.get(index).length;
+    }
+    return sizeBytes;
+  }
+
+  /** Returns whether a format that shows strings shows such a row as one bulk string. */
+  public boolean showsStoredValue(boolean isHash, long deadlineMillis) {
+    return !isHash && (deadlineMillis == KeyState.NO_DEADLINE || !withAttributes);
+  }
+
+  /**
+   * Writes one row's item, up to its metadata.
+   *
+   * @param buffer starts with the value, unless the reply omits that
+   * @param length the value's length, or {@link Row#NO_VALUE}
+   */
+  public void writeItem(
+      RespWriter writer, byte[] buffer, int length, boolean isHash, long deadlineMillis) {
+    boolean exists = length != Row.NO_VALUE;
+    if (exists && !format.acceptsType(isHash)) {
+      writer.writeError(ErrorCode.WRONGTYPE, UpdateReply.Status.WRONG_TYPE.formatError(0));
+      return;
+    }
+
+    format.writeItemHeader(writer);
+    switch (format) {
+      case EXISTS -> {}
+      case STRLEN -> writer.writeInteger(Math.max(0, length));
+      case TYPE -> writer.writeStatus(!exists ? "none" : isHash ? "hash" : "string");
+      case TTL, PTTL -> writer.writeInteger(exists ? computeTtl(deadlineMillis) : MISSING_KEY_TTL);
+      case GET, MGET -> writeString(writer, buffer, isHash ? Row.NO_VALUE : length);
+      case CGET, CMGET -> {
+        if (exists && withAttributes && !showsStoredValue(isHash, deadlineMillis)) {
+          writer.writeArrayHeader(3);
+          writeString(writer, buffer, length);
+          writer.writeInteger(isHash ? 1 : 0);
+          writer.writeInteger(deadlineMillis);
+        } else if (exists && isHash) {
+          HashReplies hash = new HashReplies(writer, buffer, length);
+          writer.writeArrayHeader(2 * hash.countFields());
+          hash.writeFields(/* withNames= */ true, /* withValues= */ true);
+        } else {
+          writeString(writer, buffer, length);
+        }
+      }
+      default -> writeHashItem(writer, new HashReplies(writer, buffer, Math.max(0, length)));
+    }
+  }
+
+  private void writeString(RespWriter writer, byte[] buffer, int length) {
+    if (length == Row.NO_VALUE) {
+      writer.writeNull();
+    } else if (length > maxValueBytes) {
+      writer.writeInteger(length);
+    } else {
+      writer.writeBulk(buffer, 0, length);
+    }
+  }
+
+  private void writeHashItem(RespWriter writer, HashReplies hash) {
+    switch (format) {
+      case HGET -> hash.writeValue(fieldNames.getFirst());
+      case HMGET -> hash.writeValues(fieldNames);
+      case HEXISTS -> writer.writeInteger(hash.containsField(fieldNames.getFirst()) ? 1 : 0);
+      case HLEN -> writer.writeInteger(hash.countFields());
+      case HGETALL -> {
+        writer.writeMapHeader(hash.countFields());
+        hash.writeFields(/* withNames= */ true, /* withValues= */ true);
+      }
+      case HKEYS, HVALS -> {
+        writer.writeArrayHeader(hash.countFields());
+        hash.writeFields(format == ReadFormat.HKEYS, format == ReadFormat.HVALS);
+      }
+      default -> throw new IllegalStateException(format + " is no hash command");
+    }
+  }
+
+  /** As in Valkey, {@code TTL} rounds to the nearest second. */
+  private long computeTtl(long deadlineMillis) {
+    if (deadlineMillis == KeyState.NO_DEADLINE) {
+      return PERSISTENT_KEY_TTL;
+    }
+    long remainingMillis = Math.max(0, deadlineMillis - dispatcher.getShardClockMillis());
+    return format == ReadFormat.PTTL ? remainingMillis : (remainingMillis + 500) / 1000;
+  }
+}

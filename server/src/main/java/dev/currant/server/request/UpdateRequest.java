@@ -1,0 +1,96 @@
+package dev.currant.server.request;
+
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateCodec;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.RespWriter;
+import java.util.List;
+
+/** A command that updates one key atomically. */
+public final class UpdateRequest extends KeyRequest {
+  /** What surrounds the update's result in the reply. */
+  public enum Envelope {
+    /** Valkey's commands. */
+    NONE,
+    /** Currant's commands: an array that ends with the version and the token. */
+    VERSION,
+    /** {@code UPDATEGROUP}: the encoded replies of all its updates, and the token. */
+    GROUP
+  }
+
+  private final UpdateFormat format;
+  private final Envelope envelope;
+
+  public UpdateRequest(
+      ReplyQueue queue,
+      Dispatcher dispatcher,
+      KeyOrder order,
+      RequestSettings settings,
+      UpdateFormat format,
+      Envelope envelope) {
+    super(queue, dispatcher, order, settings);
+    this.format = format;
+    this.envelope = envelope;
+  }
+
+  /** Only {@link Envelope#GROUP} may have more than one update. */
+  public void setUpdates(byte[] key, List<Update> updates) {
+    Operation operation = new Operation(this, key, Slots.computeSlot(key), true, null);
+    operation.updates = updates;
+    operation.group = new UpdateGroup(operation);
+    operations.add(operation);
+  }
+
+  @Override
+  boolean isPlainSet() {
+    return false;
+  }
+
+  @Override
+  boolean needsOrder() {
+    return false;
+  }
+
+  /**
+   * Waiting for the key's previous group is no sign of overload, and an update takes one more round
+   * trip than a write.
+   */
+  @Override
+  protected long measureWindowLatencyNanos(long nowNanos) {
+    Operation operation = operations.getFirst();
+    long startNanos =
+        operation.hasDeadline ? operation.deadlineNanos - settings.options.timeoutNanos : nowNanos;
+    return (nowNanos - startNanos) * 2 / 3;
+  }
+
+  @Override
+  protected void writeReply(RespWriter writer) {
+    Outcome outcome = operations.getFirst().getOutcome();
+    if (outcome.errorCode != null) {
+      writer.writeError(outcome.errorCode, outcome.errorDetail);
+    } else if (envelope == Envelope.GROUP) {
+      writer.writeArrayHeader(2);
+      writer.writeBulk(UpdateCodec.encodeReplies(outcome.updateReplies));
+      writer.writeToken(settings.token);
+    } else {
+      writeSingleReply(writer, outcome.updateReplies.getFirst());
+    }
+  }
+
+  private void writeSingleReply(RespWriter writer, UpdateReply reply) {
+    ErrorCode errorCode = reply.status().getErrorCode();
+    if (errorCode != null) {
+      writer.writeError(errorCode, reply.status().formatError(reply.number()));
+    } else if (envelope == Envelope.NONE) {
+      format.writeResult(writer, reply);
+    } else {
+      writer.writeArrayHeader(format == UpdateFormat.NONE ? 2 : 3);
+      format.writeResult(writer, reply);
+      writer.writeVersion(reply.version());
+      writer.writeToken(settings.token);
+    }
+  }
+}
