@@ -3,8 +3,11 @@ package dev.currant.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.currant.client.internal.system.Blocking;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads and writes of one session. All methods are thread-safe. Strings are encoded as UTF-8.
@@ -26,6 +29,24 @@ public interface Commands {
 
   /** Deletes one key. Of the options, only the deadline and {@code withBulk} apply. */
   CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options);
+
+  /** As the overload without {@code expiry}, and as fast. */
+  default CompletableFuture<WriteResult> setAsync(
+      byte[] key, byte[] value, Expiry expiry, RequestOptions options) {
+    throw new UnsupportedOperationException(
+        getClass() + " does not implement setAsync with expiry");
+  }
+
+  /** Applies {@code update} atomically, at most once. Of the options, only the deadline applies. */
+  default <T extends @Nullable Object> CompletableFuture<UpdateResult<T>> updateAsync(
+      byte[] key, Update<T> update, RequestOptions options) {
+    throw new UnsupportedOperationException(getClass() + " does not implement updateAsync");
+  }
+
+  /** Reads when a key expires. The result is empty if the key is missing or does not expire. */
+  default CompletableFuture<Optional<Instant>> getExpiryAsync(byte[] key, RequestOptions options) {
+    throw new UnsupportedOperationException(getClass() + " does not implement getExpiryAsync");
+  }
 
   default CompletableFuture<ReadResult> getAsync(String key, RequestOptions options) {
     return getAsync(key.getBytes(UTF_8), options);
@@ -139,5 +160,33 @@ public interface Commands {
 
   default WriteResult delete(String key) {
     return delete(key, RequestOptions.DEFAULT);
+  }
+
+  default WriteResult set(String key, String value, Expiry expiry) {
+    return Blocking.awaitResult(
+        () -> setAsync(key.getBytes(UTF_8), value.getBytes(UTF_8), expiry, RequestOptions.DEFAULT));
+  }
+
+  default <T extends @Nullable Object> CompletableFuture<UpdateResult<T>> updateAsync(
+      String key, Update<T> update) {
+    return updateAsync(key.getBytes(UTF_8), update, RequestOptions.DEFAULT);
+  }
+
+  default <T extends @Nullable Object> UpdateResult<T> update(
+      byte[] key, Update<T> update, RequestOptions options) {
+    return Blocking.awaitResult(() -> updateAsync(key, update, options));
+  }
+
+  default <T extends @Nullable Object> UpdateResult<T> update(
+      String key, Update<T> update, RequestOptions options) {
+    return update(key.getBytes(UTF_8), update, options);
+  }
+
+  default <T extends @Nullable Object> UpdateResult<T> update(String key, Update<T> update) {
+    return update(key, update, RequestOptions.DEFAULT);
+  }
+
+  default Optional<Instant> getExpiry(String key) {
+    return Blocking.awaitResult(() -> getExpiryAsync(key.getBytes(UTF_8), RequestOptions.DEFAULT));
   }
 }

@@ -1,33 +1,90 @@
 package dev.currant.client;
 
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.HashCodec;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a read of one key. */
 public final class ReadResult {
   private final byte @Nullable [] value;
+  private final boolean isHash;
   private final long version;
   private final double confidence;
   private final ReadPath path;
 
   /** Takes ownership of {@code value}. */
   public ReadResult(byte @Nullable [] value, long version, double confidence, ReadPath path) {
+    this(value, false, version, confidence, path);
+  }
+
+  /** Takes ownership of {@code value}, which for a hash has the form of {@link HashCodec}. */
+  public ReadResult(
+      byte @Nullable [] value, boolean isHash, long version, double confidence, ReadPath path) {
+    this.isHash = isHash;
     this.value = value;
     this.version = version;
     this.confidence = confidence;
     this.path = path;
   }
 
-  /** Returns the value, or null for a missing or deleted key. The caller owns the array. */
+  /**
+   * Returns the string, or null for a missing or deleted key. The caller owns the array.
+   *
+   * @throws CurrantException.WrongTypeException if the key has a hash
+   */
   public byte @Nullable [] getValue() {
+    if (isHash) {
+      throw CurrantException.createForCode(
+          ErrorCode.WRONGTYPE, "the key has a hash; use getFields");
+    }
     return value;
   }
 
-  /** Returns the value decoded as UTF-8, or null for a missing or deleted key. */
+  /** As {@link #getValue}, decoded as UTF-8. */
   public @Nullable String getValueAsString() {
-    return value == null ? null : new String(value, StandardCharsets.UTF_8);
+    byte[] bytes = getValue();
+    return bytes == null ? null : decodeText(bytes);
+  }
+
+  public boolean isHash() {
+    return isHash;
+  }
+
+  /**
+   * Returns a hash's fields in the order of their names, decoded as UTF-8. A missing key has none.
+   *
+   * @throws CurrantException.WrongTypeException if the key has a string
+   */
+  public Map<String, String> getFields() {
+    Map<String, String> fields = new LinkedHashMap<>();
+    getBinaryFields().forEach((name, bytes) -> fields.put(decodeText(name), decodeText(bytes)));
+    return fields;
+  }
+
+  /** As {@link #getFields}, without decoding. The map compares names by their content. */
+  public SortedMap<byte[], byte[]> getBinaryFields() {
+    if (value == null) {
+      return HashCodec.createFieldMap();
+    } else if (!isHash) {
+      throw CurrantException.createForCode(
+          ErrorCode.WRONGTYPE, "the key has a string; use getValue");
+    }
+    return HashCodec.decodeFields(value);
+  }
+
+  /** Returns the string, the hash in the form of {@link HashCodec}, or null for a missing key. */
+  public byte @Nullable [] getStoredValue() {
+    return value;
+  }
+
+  private static String decodeText(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   /**

@@ -5,10 +5,13 @@ import dev.currant.client.BulkWriter;
 import dev.currant.client.ChangePage;
 import dev.currant.client.ClientStatistics;
 import dev.currant.client.CurrantClient;
+import dev.currant.client.Expiry;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
+import dev.currant.client.Update;
+import dev.currant.client.UpdateResult;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.bulk.WindowedBulkWriter;
 import dev.currant.client.internal.cache.NearCache;
@@ -24,11 +27,14 @@ import dev.currant.client.internal.topology.TopologyFetcher;
 import dev.currant.client.internal.topology.TopologyRefresher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
 public final class MultiplexingClient implements CurrantClient {
@@ -115,6 +121,23 @@ public final class MultiplexingClient implements CurrantClient {
   @Override
   public CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options) {
     return defaultSession.deleteAsync(key, options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> setAsync(
+      byte[] key, byte[] value, Expiry expiry, RequestOptions options) {
+    return defaultSession.setAsync(key, value, expiry, options);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<UpdateResult<T>> updateAsync(
+      byte[] key, Update<T> update, RequestOptions options) {
+    return defaultSession.updateAsync(key, update, options);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Instant>> getExpiryAsync(byte[] key, RequestOptions options) {
+    return defaultSession.getExpiryAsync(key, options);
   }
 
   @Override

@@ -3,17 +3,23 @@ package dev.currant.client.internal.call;
 import dev.currant.client.BatchResult;
 import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantException;
+import dev.currant.client.Expiry;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
+import dev.currant.client.Update;
+import dev.currant.client.UpdateResult;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.request.ChangesRequest;
+import dev.currant.client.internal.request.ExpiryRequest;
 import dev.currant.client.internal.request.GenerationRequest;
+import dev.currant.client.internal.request.KeyWriteRequest;
 import dev.currant.client.internal.request.MultiGetRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.ScanRequest;
 import dev.currant.client.internal.request.SingleKeyRequest;
+import dev.currant.client.internal.request.UpdateRequest;
 import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.routing.CacheReader;
 import dev.currant.client.internal.routing.ClientContext;
@@ -29,14 +35,19 @@ import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
+import dev.currant.protocol.resp.UpdateCommand;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,12 +137,47 @@ public final class ClientSession implements Session {
 
   @Override
   public CompletableFuture<WriteResult> setAsync(byte[] key, byte[] value, RequestOptions options) {
-    return submitWrite(key, Objects.requireNonNull(value, "value"), options);
+    return setAsync(key, value, Expiry.NEVER, options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> setAsync(
+      byte[] key, byte[] value, Expiry expiry, RequestOptions options) {
+    return submitWrite(key, Objects.requireNonNull(value, "value"), expiry, options);
   }
 
   @Override
   public CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options) {
-    return submitWrite(key, null, options);
+    return submitWrite(key, null, Expiry.NEVER, options);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<UpdateResult<T>> updateAsync(
+      byte[] key, Update<T> update, RequestOptions options) {
+    UpdateCommand<T> command = update.getCommand();
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return CompletableFuture.failedFuture(createKeySizeError(key));
+    } else if (command.getOperandBytes() > Limits.MAX_UPDATE_BYTES) {
+      return CompletableFuture.failedFuture(
+          createSizeError("update", command.getOperandBytes(), Limits.MAX_UPDATE_BYTES, "bytes"));
+    }
+
+    Objects.requireNonNull(options, "options");
+    long randomId = context.platform.getRandom().nextLong(1, Long.MAX_VALUE);
+    return admitWrite(
+        key,
+        keyHash -> sequencer.addUpdate(keyHash, command.isIncrement()),
+        admission -> new UpdateRequest<>(admission, tokens, options, key, command, randomId));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Instant>> getExpiryAsync(byte[] key, RequestOptions options) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return CompletableFuture.failedFuture(createKeySizeError(key));
+    }
+    SlotRoutes routes = getRoutes();
+    ShardDispatcher dispatcher = getDispatcher(routes.findShardIndex(key));
+    return submitRequest(routes, new ExpiryRequest(dispatcher, tokens, options, key));
   }
 
   @Override
@@ -235,16 +281,27 @@ public final class ClientSession implements Session {
   }
 
   private CompletableFuture<WriteResult> submitWrite(
-      byte[] key, byte @Nullable [] value, RequestOptions options) {
+      byte[] key, byte @Nullable [] value, Expiry expiry, RequestOptions options) {
     CurrantException sizeError = checkWriteSize(key, value);
     if (sizeError != null) {
       return CompletableFuture.failedFuture(sizeError);
     }
     Objects.requireNonNull(options, "options");
-    int slot = Slots.computeSlot(key);
-    long keyHash = KeyHash.hashKey(key);
+    Objects.requireNonNull(expiry, "expiry");
     // The caller may complete the future at any time, and then reuse its array.
     byte[] valueCopy = value == null ? null : value.clone();
+    return admitWrite(
+        key,
+        keyHash -> sequencer.addWrite(keyHash, /* isRow= */ false),
+        admission -> new WriteRequest(admission, tokens, options, key, valueCopy, expiry));
+  }
+
+  private <T> CompletableFuture<T> admitWrite(
+      byte[] key,
+      LongFunction<KeySequencer.Group> groupSelector,
+      Function<KeyWriteRequest.Admission, KeyWriteRequest<T>> requestFactory) {
+    int slot = Slots.computeSlot(key);
+    long keyHash = KeyHash.hashKey(key);
     // If the sequencer, the routes and WriteOrder saw different orders, writes could wait in a
     // cycle.
     synchronized (sequencer) {
@@ -252,11 +309,10 @@ public final class ClientSession implements Session {
       while (!routes.tryStartWrite(slot)) {
         routes = getRoutes();
       }
-      KeySequencer.Group group = sequencer.addWrite(keyHash, /* isRow= */ false);
-      return submitRequest(
-          routes,
-          new WriteRequest(
-              findDispatcher(routes, slot), routes, slot, group, tokens, options, key, valueCopy));
+      KeyWriteRequest.Admission admission =
+          new KeyWriteRequest.Admission(
+              findDispatcher(routes, slot), routes, slot, groupSelector.apply(keyHash));
+      return submitRequest(routes, requestFactory.apply(admission));
     }
   }
 
@@ -278,7 +334,7 @@ public final class ClientSession implements Session {
     return createSizeError("key", key.length, Limits.MAX_KEY_BYTES, "bytes");
   }
 
-  private static CurrantException createSizeError(String name, int size, int limit, String unit) {
+  private static CurrantException createSizeError(String name, long size, int limit, String unit) {
     return CurrantException.createForCode(
         ErrorCode.ERR, name + " has " + size + " " + unit + "; the limit is " + limit);
   }

@@ -193,11 +193,7 @@ public final class MultiGetRequest extends Request {
         refusal = OLDER_VERSION_ERROR;
       } else {
         if (items[index] instanceof ReadResult answer) {
-          recordVersion(
-              batch.keys[keyIndexes[index]],
-              answer.getVersion(),
-              answer.getValue(),
-              precedingRequest);
+          recordAnswer(batch.keys[keyIndexes[index]], answer, precedingRequest);
         }
         batch.outcomes[keyIndexes[index]] = items[index];
       }

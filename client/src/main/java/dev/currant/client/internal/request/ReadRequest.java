@@ -72,7 +72,7 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
     if (!reachesMinimumVersion(0, answer)) {
       return OLDER_VERSION_ERROR;
     }
-    recordVersion(key, answer.getVersion(), answer.getValue(), readTrackedToken(reader));
+    recordAnswer(key, answer, readTrackedToken(reader));
     result = answer;
     return null;
   }

@@ -232,6 +232,15 @@ public abstract class Request extends RoutedRequest<Request> {
     return cacheable && replyingBit == leaseAttemptBit ? leaseRequest : null;
   }
 
+  /** The near cache holds only strings. */
+  final void recordAnswer(byte[] key, ReadResult answer, @Nullable LeaseRequest precedingRequest) {
+    recordVersion(
+        key,
+        answer.getVersion(),
+        answer.getStoredValue(),
+        answer.isHash() ? null : precedingRequest);
+  }
+
   final void recordVersion(
       byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest precedingRequest) {
     VersionTracker tracker = getShard().tracker;

@@ -1,58 +1,40 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.Expiry;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.WriteResult;
-import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
-import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
-import java.util.Objects;
-import java.util.function.IntConsumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A CSET, or a CDEL if the value is null. */
-public final class WriteRequest extends SingleKeyRequest<WriteResult> {
+public final class WriteRequest extends KeyWriteRequest<WriteResult> {
   private static final byte[] CSET = RespEncoder.encodeArguments("CSET");
   private static final byte[] CDEL = RespEncoder.encodeArguments("CDEL");
 
-  public final int slot;
-  public final KeySequencer.Group group;
-
+  private final List<String> expiryArguments;
   private byte @Nullable [] value;
 
-  /** {@code routes} and {@code group} have counted the write. It keeps {@code value}. */
+  /** Keeps {@code value}. */
   public WriteRequest(
-      Owner owner,
-      SlotRoutes routes,
-      int slot,
-      KeySequencer.Group group,
+      Admission admission,
       SessionTokens session,
       RequestOptions options,
       byte[] key,
-      byte @Nullable [] value) {
-    super(owner, session, options, key, value == null ? 0 : value.length);
+      byte @Nullable [] value,
+      Expiry expiry) {
+    super(admission, session, options, key, value == null ? 0 : value.length);
     this.value = value;
-    this.routes = routes;
-    this.slot = slot;
-    this.group = group;
-  }
-
-  @Override
-  public boolean isRead() {
-    return false;
-  }
-
-  @Override
-  public void visitWrittenSlots(IntConsumer action) {
-    action.accept(slot);
+    this.expiryArguments = expiry.listArguments();
   }
 
   @Override
   int getArgumentCount() {
-    return value == null ? 2 : 3;
+    return value == null ? 2 : 3 + expiryArguments.size();
   }
 
   @Override
@@ -61,14 +43,14 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
     writer.writeBulk(key);
     if (value != null) {
       writer.writeBulk(value);
+      expiryArguments.forEach(writer::writeBulk);
     }
   }
 
   @Override
   public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
     reader.expectArray(2);
-    result = new WriteResult(reader.readVersion());
-    recordVersion(key, result.version(), null, readTrackedToken(reader));
+    result = new WriteResult(readVersionAndToken(reader));
     return null;
   }
 
@@ -78,8 +60,6 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
     if (value != null) {
       value = new byte[0];
     }
-    Objects.requireNonNull(routes).finishWrite(slot);
-    group.finishWrite(/* mayRepeat= */ false);
     super.completeCall(error);
   }
 }

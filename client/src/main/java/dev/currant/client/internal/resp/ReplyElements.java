@@ -2,9 +2,11 @@ package dev.currant.client.internal.resp;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
+import dev.currant.protocol.HashCodec;
 import dev.currant.protocol.resp.ErrorReply;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that have a type in the client's API. */
@@ -19,7 +21,23 @@ public final class ReplyElements {
 
   /** Reads the four elements value, version, confidence and path. */
   public static ReadResult readItem(RespReader reader) throws ProtocolException {
+    boolean isHash = reader.peekType() == '*';
+    byte[] value = isHash ? readHash(reader) : reader.readValue();
     return new ReadResult(
-        reader.readValue(), reader.readVersion(), reader.readConfidence(), reader.readPath());
+        value, isHash, reader.readVersion(), reader.readConfidence(), reader.readPath());
+  }
+
+  /** Converts a flat array of names and values to the stored form. */
+  private static byte[] readHash(RespReader reader) throws ProtocolException {
+    int elementCount = reader.readArrayLength();
+    if (elementCount == 0 || elementCount % 2 != 0) {
+      throw new ProtocolException("a hash cannot have " + elementCount + " elements");
+    }
+
+    SortedMap<byte[], byte[]> fields = HashCodec.createFieldMap();
+    for (int index = 0; index < elementCount; index += 2) {
+      fields.put(reader.readBytes(), reader.readBytes());
+    }
+    return HashCodec.encodeFields(fields);
   }
 }

@@ -8,9 +8,9 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.loop.EventLoop;
+import dev.currant.client.internal.request.KeyWriteRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
-import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.topology.SlotRoutes;
@@ -208,7 +208,7 @@ public final class ShardDispatcher
     followTopology();
     router.addRequest(
         request,
-        request instanceof WriteRequest write
+        request instanceof KeyWriteRequest<?> write && write.group.isOrdered()
             ? new LaneKey(write.session, KeyHash.hashKey(write.key))
             : null);
 
@@ -406,7 +406,7 @@ public final class ShardDispatcher
   @Override
   public long findStartNanos(Request request, Node node, long nowNanos) {
     boolean blocked =
-        request instanceof WriteRequest write
+        request instanceof KeyWriteRequest<?> write
             && !(write.group.ready.isDone()
                 && Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot));
     return blocked ? nowNanos + NANOS_PER_MILLI : nowNanos;

@@ -5,20 +5,31 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders a bulk row and its session's other writes of the same key, which no connection does: nodes
- * queue them separately. Equal hashes of different keys count as one key. Thread-safe.
+ * Orders those writes of one session and key that no connection orders: a node queues a bulk row
+ * separately, and an update with a request id may be repeated at another node. Equal hashes of
+ * different keys count as one key. Thread-safe.
  */
 public final class KeySequencer {
   /** The groups of a key change only within {@code compute} of that key. */
   private final ConcurrentHashMap<Long, Group> lastGroups = new ConcurrentHashMap<>();
 
-  /** One bulk row, or consecutive single writes, which {@code WriteOrder} keeps in order. */
+  private enum Kind {
+    ROW,
+    /** Single writes and updates, which {@code WriteOrder} keeps in order. */
+    ORDERED_WRITES,
+    /** One update with a request id. */
+    UPDATE,
+    /** Increments with request ids, which have no order among each other. */
+    INCREMENTS
+  }
+
+  /** Consecutive writes of one key that may be in flight together. */
   public final class Group {
     /** Completes once no earlier write of the key can get a version any more. */
     public final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
 
     private final Long keyHash;
-    private final boolean isRow;
+    private final Kind kind;
     private int activeCount = 1;
     private boolean blocked;
     private @Nullable Group next;
@@ -26,9 +37,9 @@ public final class KeySequencer {
     /** The group that the end of this one has unblocked. */
     private @Nullable Group unblockedGroup;
 
-    private Group(Long keyHash, boolean isRow, @Nullable Group previous) {
+    private Group(Long keyHash, Kind kind, @Nullable Group previous) {
       this.keyHash = keyHash;
-      this.isRow = isRow;
+      this.kind = kind;
       if (previous != null) {
         previous.next = this;
         blocked = previous.blocked || previous.activeCount > 0;
@@ -36,6 +47,11 @@ public final class KeySequencer {
       if (!blocked) {
         ready.complete(null);
       }
+    }
+
+    /** Returns whether the group's writes rely on {@code WriteOrder} and their connection. */
+    public boolean isOrdered() {
+      return kind == Kind.ORDERED_WRITES;
     }
 
     /**
@@ -85,13 +101,28 @@ public final class KeySequencer {
   /** Adds a write, which must not be sent before the returned group is ready. */
   public Group addWrite(long keyHash, boolean isRow) {
     return lastGroups.compute(
+        keyHash, (hash, last) -> joinGroup(hash, isRow ? Kind.ROW : Kind.ORDERED_WRITES, last));
+  }
+
+  /**
+   * As {@link #addWrite}, for an update. One that must follow other writes becomes an ordered
+   * write, because the node batches those, whereas each further group would cost a round trip.
+   */
+  public Group addUpdate(long keyHash, boolean isIncrement) {
+    Kind kind = isIncrement ? Kind.INCREMENTS : Kind.UPDATE;
+    return lastGroups.compute(
         keyHash,
         (hash, last) -> {
-          if (last == null || last.isRow || isRow) {
-            return new Group(hash, isRow, last);
-          }
-          last.activeCount++;
-          return last;
+          boolean isIndependent = last == null || (isIncrement && last.kind == Kind.INCREMENTS);
+          return joinGroup(hash, isIndependent ? kind : Kind.ORDERED_WRITES, last);
         });
+  }
+
+  private Group joinGroup(Long keyHash, Kind kind, @Nullable Group last) {
+    if (last == null || last.kind != kind || kind == Kind.ROW) {
+      return new Group(keyHash, kind, last);
+    }
+    last.activeCount++;
+    return last;
   }
 }

@@ -1,0 +1,61 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.UpdateResult;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
+import dev.currant.protocol.resp.UpdateCommand;
+import java.net.ProtocolException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An atomic update. */
+public final class UpdateRequest<T extends @Nullable Object>
+    extends KeyWriteRequest<UpdateResult<T>> {
+  private static final byte[] REQUEST_ID = RespEncoder.encodeArguments("REQUESTID");
+
+  private final long requestId;
+  private UpdateCommand<T> command;
+
+  /** A node orders an update among its connection's writes only if it has no request id. */
+  public UpdateRequest(
+      Admission admission,
+      SessionTokens session,
+      RequestOptions options,
+      byte[] key,
+      UpdateCommand<T> command,
+      long randomId) {
+    super(admission, session, options, key, (int) command.getOperandBytes());
+    this.command = command;
+    this.requestId = group.isOrdered() ? 0 : randomId;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return command.getArgumentCount() + (requestId == 0 ? 0 : 2);
+  }
+
+  @Override
+  void encodeCommand(RespEncoder writer) {
+    command.encodeCommand(writer, key);
+    if (requestId != 0) {
+      writer.writeRaw(REQUEST_ID);
+      writer.writeBulkNumber(requestId);
+    }
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    result = new UpdateResult<>(command.decoder().readResult(reader), readVersionAndToken(reader));
+    return null;
+  }
+
+  @Override
+  public void completeCall(@Nullable CurrantException error) {
+    // A connection may still refer to this finished request; it must not retain the operands.
+    command = new UpdateCommand<>(command.name(), List.of(), command.decoder());
+    super.completeCall(error);
+  }
+}
