@@ -61,10 +61,16 @@ public final class BenchmarkRun {
     long salt =
         random.nextLong()
             ^ (deployment.getLocalCluster() == null ? new SplittableRandom().nextLong() : 0);
-    List<Traffic> sales = scenario.listTraffic(Traffic.Kind.SALE);
-    if (!sales.isEmpty() && scenario.faults().stream().anyMatch(Fault.Reshard.class::isInstance)) {
+    List<Integer> saleKeyIndexes =
+        Stream.concat(
+                scenario.listTraffic(Traffic.Kind.CHECKOUT).stream()
+                    .map(Traffic::computeStockKeyIndex),
+                scenario.listTraffic(Traffic.Kind.SALE).stream().map(Traffic::firstKeyIndex))
+            .toList();
+    if (!saleKeyIndexes.isEmpty()
+        && scenario.faults().stream().anyMatch(Fault.Reshard.class::isInstance)) {
       // The last slot moves in the first reshard, whether that adds or removes shards.
-      salt = Dataset.findSalt(salt, sales.getFirst().firstKeyIndex(), Slots.SLOT_COUNT - 1);
+      salt = Dataset.findSalt(salt, saleKeyIndexes.getFirst(), Slots.SLOT_COUNT - 1);
     }
     Dataset dataset =
         new Dataset(
@@ -133,6 +139,7 @@ public final class BenchmarkRun {
             analyzer.buildStaleIntervals(),
             gaps.stopSampling(),
             timeline),
-        null);
+        null,
+        result.checkouts());
   }
 }

@@ -6,6 +6,7 @@ import dev.currant.bench.measure.ReadKind;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.series.TimeSeries;
 import dev.currant.history.HistoryReport;
 import java.util.List;
@@ -39,7 +40,8 @@ public record Measurements(
     double clientCpuSeconds,
     double serverCpuSeconds,
     TimeSeries series,
-    @Nullable Double clockErrorMillis) {
+    @Nullable Double clockErrorMillis,
+    List<StockLedger.Summary> checkouts) {
 
   /** Returns the rows that cover the whole run. */
   public Stream<RequestRow> streamTotals() {

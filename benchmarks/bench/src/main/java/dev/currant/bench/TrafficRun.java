@@ -10,6 +10,7 @@ import dev.currant.bench.measure.CpuMeter;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.measure.StealMeter;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
@@ -43,7 +44,8 @@ public final class TrafficRun {
       double clientCpuSeconds,
       double serverCpuSeconds,
       double stealCores,
-      Map<Integer, ClientStatistics> countersByRegion) {
+      Map<Integer, ClientStatistics> countersByRegion,
+      List<StockLedger.Summary> checkouts) {
     public List<ClientSummary> summarizeClients(int processIndex) {
       return countersByRegion.entrySet().stream()
           .map(
@@ -133,7 +135,8 @@ public final class TrafficRun {
         clientCpu.computeCpuSeconds(),
         serverCpu.computeCpuSeconds(),
         steal.computeStealCores(),
-        counters);
+        counters,
+        generator.finishSales());
   }
 
   /** Returns the faults' times, once the analyzer has drained. */

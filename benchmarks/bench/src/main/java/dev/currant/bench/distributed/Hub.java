@@ -146,6 +146,7 @@ public final class Hub {
             history.staleIntervals(),
             gaps,
             timeline),
-        clockErrorNanos / 1e6);
+        clockErrorNanos / 1e6,
+        List.of());
   }
 }

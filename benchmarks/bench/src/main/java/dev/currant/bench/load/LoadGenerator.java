@@ -1,5 +1,6 @@
 package dev.currant.bench.load;
 
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
@@ -17,7 +18,11 @@ public final class LoadGenerator {
   private final List<CompletableFuture<Void>> threads = new ArrayList<>();
   private final List<OpenLoop> loops = new ArrayList<>();
 
-  private LoadGenerator() {}
+  private final List<TrafficSource> sources;
+
+  private LoadGenerator(List<TrafficSource> sources) {
+    this.sources = sources;
+  }
 
   public static LoadGenerator startTraffic(
       List<Traffic> traffic,
@@ -33,7 +38,7 @@ public final class LoadGenerator {
                 index ->
                     new TrafficSource(traffic.get(index), index, clients, tasks, nextSessionId))
             .toList();
-    LoadGenerator generator = new LoadGenerator();
+    LoadGenerator generator = new LoadGenerator(sources);
     for (int regionIndex : clients.listRegionIndexes()) {
       OpenLoop loop = new OpenLoop(timeline, random.split());
       sources.forEach(source -> source.addSourcesTo(loop, regionIndex, random.split()));
@@ -47,5 +52,10 @@ public final class LoadGenerator {
   public void stopTraffic() {
     loops.forEach(OpenLoop::stopArrivals);
     threads.forEach(CompletableFuture::join);
+  }
+
+  /** Checks each checkout's counter. Call it after {@link #stopTraffic}. */
+  public List<StockLedger.Summary> finishSales() {
+    return sources.stream().flatMap(TrafficSource::finishSale).toList();
   }
 }

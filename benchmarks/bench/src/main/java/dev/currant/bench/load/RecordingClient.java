@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client in one region that records all that it sends and receives. Thread-safe. */
@@ -147,23 +148,50 @@ final class RecordingClient implements AutoCloseable {
                       classifyOutcome(failure),
                       version);
               recorder.addWrite(write);
-              countFailure(failure);
-              recorder.finishRequest(
-                  new RequestSample(
-                      call.trafficIndex(),
-                      regionIndex,
-                      true,
-                      call.scheduledNanos(),
-                      sentNanos,
-                      receivedNanos,
-                      dataset.findShards(key),
-                      1,
-                      result == null ? 1 : 0,
-                      0,
-                      0,
-                      0));
+              finishRequest(call, key, /* isWrite= */ true, sentNanos, receivedNanos, failure);
               return version;
             });
+  }
+
+  byte[] createKey(int keyIndex) {
+    return dataset.createKey(keyIndex);
+  }
+
+  /** Times a request on one key outside the history. The future succeeds even if that fails. */
+  CompletableFuture<?> measureRequest(
+      Call call, byte[] key, boolean isWrite, Supplier<CompletableFuture<?>> sender) {
+    long sentNanos = recorder.startRequest();
+    return sender
+        .get()
+        .handle(
+            (_, failure) -> {
+              finishRequest(call, key, isWrite, sentNanos, System.nanoTime(), failure);
+              return failure == null;
+            });
+  }
+
+  private void finishRequest(
+      Call call,
+      byte[] key,
+      boolean isWrite,
+      long sentNanos,
+      long receivedNanos,
+      @Nullable Throwable failure) {
+    countFailure(failure);
+    recorder.finishRequest(
+        new RequestSample(
+            call.trafficIndex(),
+            regionIndex,
+            isWrite,
+            call.scheduledNanos(),
+            sentNanos,
+            receivedNanos,
+            dataset.findShards(key),
+            1,
+            failure == null ? 0 : 1,
+            0,
+            0,
+            0));
   }
 
   /**
@@ -197,7 +225,7 @@ final class RecordingClient implements AutoCloseable {
         : failure;
   }
 
-  private StockClient getStockClient(Call call) {
+  StockClient getStockClient(Call call) {
     return Objects.requireNonNull(stockClients.get(call.mode()));
   }
 
@@ -286,7 +314,7 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
-  private static WriteRecord.Outcome classifyOutcome(@Nullable Throwable failure) {
+  static WriteRecord.Outcome classifyOutcome(@Nullable Throwable failure) {
     if (failure == null) {
       return WriteRecord.Outcome.ACKNOWLEDGED;
     }

@@ -1,5 +1,6 @@
 package dev.currant.bench.load;
 
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class TrafficSource {
   private record IdleSession(int sessionId, @Nullable String token) {}
 
   private final Traffic traffic;
+  private final @Nullable CheckoutSource checkout;
   private final int trafficIndex;
   private final ClientSet clients;
   private final TaskGroup tasks;
@@ -51,6 +54,10 @@ final class TrafficSource {
     this.trafficIndex = trafficIndex;
     this.clients = clients;
     this.tasks = tasks;
+    this.checkout =
+        traffic.kind() == Traffic.Kind.CHECKOUT
+            ? new CheckoutSource(traffic, clients.getClient(clients.listRegionIndexes().getFirst()))
+            : null;
     this.nextSessionId = nextSessionId;
     this.readOptions =
         traffic.confidences().stream()
@@ -82,6 +89,11 @@ final class TrafficSource {
     }
   }
 
+  /** Returns the result of a checkout's check, once no thread sends any more. */
+  Stream<StockLedger.Summary> finishSale() {
+    return checkout == null ? Stream.empty() : Stream.of(checkout.finishSale());
+  }
+
   private void sendRead(
       RecordingClient client, int[] keyIndexes, RequestOptions options, long scheduledNanos) {
     if (traffic.kind() == Traffic.Kind.SESSIONS) {
@@ -91,11 +103,11 @@ final class TrafficSource {
           scheduledNanos,
           (call, keyIndex) -> client.sendRead(call, new int[] {keyIndex}, readMode));
     } else {
+      var call = client.createCall(traffic.client(), options, trafficIndex, scheduledNanos);
       tasks.watchFuture(
-          client.sendRead(
-              client.createCall(traffic.client(), options, trafficIndex, scheduledNanos),
-              keyIndexes,
-              readMode));
+          checkout == null
+              ? client.sendRead(call, keyIndexes, readMode)
+              : checkout.sendRead(client, call));
     }
   }
 
@@ -113,6 +125,8 @@ final class TrafficSource {
                 call.options(),
                 scheduledNanos,
                 (sessionCall, keyIndex) -> client.sendWrite(sessionCall, keyIndex, isDelete));
+        case CHECKOUT ->
+            tasks.watchFuture(Objects.requireNonNull(checkout).sendDecrement(client, call));
         case REPRICE, FOLLOWERS -> sendSequentialWrite(client, call, isDelete, random);
         case STANDARD, SALE, BULK, IMPORT ->
             tasks.watchFuture(client.sendWrite(call, keys.getAsInt(), isDelete));

@@ -5,6 +5,7 @@ import dev.currant.bench.measure.Condition;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.Limit;
 import dev.currant.bench.scenario.Scenario;
@@ -58,6 +59,18 @@ public final class LimitChecker {
                                 bound + worst.allowance(),
                                 computeExcess(limit, bound, worst) <= 0))
                     .ifPresent(results::add));
+    for (StockLedger.Summary sale : measurements.checkouts()) {
+      String subject =
+          "%s: %d of %d sold, %d unknown"
+              .formatted(sale.trafficName(), sale.soldCount(), sale.stock(), sale.unknownCount());
+      results.add(
+          new LimitResult(
+              "stock_violations",
+              subject,
+              (double) sale.violationCount(),
+              0,
+              sale.violationCount() == 0));
+    }
     Integer differingShardCount = measurements.differingShardCount();
     if (differingShardCount != null) {
       results.add(
@@ -91,6 +104,11 @@ public final class LimitChecker {
     return switch (limit) {
       case READ_P99_MS -> observeWorstWindows(selectReads(Condition.NO_FAULT));
       case WRITE_P99_MS -> observeWrites(RequestSummary::p99Millis);
+      case WRITE_P50_MS -> observeWrites(RequestSummary::p50Millis);
+      case UNSOLD_UNITS ->
+          measurements.checkouts().stream()
+              .map(sale -> new Observation(sale.trafficName(), (double) sale.remainingCount()))
+              .toList();
       case WRITE_MAX_MS -> observeWrites(RequestSummary::maxMillis);
       case FAULT_READ_P99_MS -> observeWorstWindows(selectNodeFaultReads());
       case FAULT_FAILED_READS ->

@@ -6,6 +6,10 @@ public enum Limit {
   READ_P99_MS(10),
   /** Outside faults: per traffic name and region. */
   WRITE_P99_MS(Double.NaN),
+  /** As {@link #WRITE_P99_MS}, for the median. */
+  WRITE_P50_MS(Double.NaN),
+  /** The final value of a checkout's counter. */
+  UNSOLD_UNITS(Double.NaN),
   /** The slowest write outside faults. */
   WRITE_MAX_MS(Double.NaN),
   /** Failed requests outside faults. */

@@ -9,6 +9,7 @@ import java.util.List;
  * @param readsPerSecond items, not requests, summed over {@code readRegions}
  * @param confidences each read request draws one of them
  * @param firstKeyIndex with {@code keyCount}, the range of keys; it may lie past the catalog
+ * @param stock the initial value of a checkout's counter
  */
 public record Traffic(
     Kind kind,
@@ -24,7 +25,8 @@ public record Traffic(
     int pageSize,
     double deleteShare,
     int firstKeyIndex,
-    int keyCount) {
+    int keyCount,
+    int stock) {
 
   /** How keys are chosen and what is done with them. */
   public enum Kind {
@@ -32,6 +34,8 @@ public record Traffic(
     STANDARD,
     /** Uniform single reads and writes of a few keys, which are reported separately. */
     SALE,
+    /** Reads and decrements of one stock counter, which has its own check. */
+    CHECKOUT,
     /** One write of each key in the range, in order. */
     REPRICE,
     /** Like {@link #REPRICE}, and each acknowledgement triggers a read of its key. */
@@ -75,7 +79,13 @@ public record Traffic(
         pageSize,
         deleteShare,
         firstKeyIndex,
-        keyCount);
+        keyCount,
+        stock);
+  }
+
+  /** Returns the index of a checkout's counter. It is negative, and so outside the history. */
+  public int computeStockKeyIndex() {
+    return -1 - firstKeyIndex;
   }
 
   public boolean containsKey(int keyIndex) {

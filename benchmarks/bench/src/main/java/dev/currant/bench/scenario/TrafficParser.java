@@ -40,11 +40,12 @@ final class TrafficParser {
     boolean hasReadRate = hasReads && kind != Traffic.Kind.FOLLOWERS;
     List<String> regions = base.cluster().listRegions();
     boolean isStandard = kind == Traffic.Kind.STANDARD;
+    boolean isCheckout = kind == Traffic.Kind.CHECKOUT;
     int catalogKeyCount = base.catalog().keyCount();
     int keyCount =
         isStandard
             ? catalogKeyCount
-            : fields.getInteger("keys", 1, 1, ScenarioParser.MAX_KEY_COUNT);
+            : isCheckout ? 1 : fields.getInteger("keys", 1, 1, ScenarioParser.MAX_KEY_COUNT);
     double readsPerSecond = hasReadRate ? parseReadRate(fields, kind) : 0;
     double writesPerSecond =
         isBulk
@@ -80,9 +81,10 @@ final class TrafficParser {
         confidences,
         isQuorum,
         isStandard ? fields.getInteger("page_size", 20, 1, Limits.MAX_KEYS_PER_COMMAND) : 1,
-        isBulk ? 0 : fields.getNumber("delete_percent", 0, 0, 100) / 100,
+        isBulk || isCheckout ? 0 : fields.getNumber("delete_percent", 0, 0, 100) / 100,
         isStandard ? 0 : parseFirstKeyIndex(fields, kind, keyCount),
-        keyCount);
+        keyCount,
+        isCheckout ? fields.getInteger("stock", 1000, 0, Integer.MAX_VALUE) : 0);
   }
 
   private ClientMode parseClient(Fields fields, boolean needsOptions) {

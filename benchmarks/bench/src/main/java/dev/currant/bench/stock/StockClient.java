@@ -10,6 +10,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.output.ValueListOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
@@ -36,6 +37,7 @@ public final class StockClient implements AutoCloseable {
   private record WriteCommand(String text) implements ProtocolKeyword {
     static final WriteCommand CSET = new WriteCommand("CSET");
     static final WriteCommand CDEL = new WriteCommand("CDEL");
+    static final WriteCommand CINCRBY = new WriteCommand("CINCRBY");
 
     @Override
     public byte[] getBytes() {
@@ -119,6 +121,24 @@ public final class StockClient implements AutoCloseable {
                     new ValueListOutput<>(ByteArrayCodec.INSTANCE),
                     value == null ? arguments : arguments.addValue(value)))
         .thenApply(reply -> HexFormat.fromHexDigitsToLong(new String(reply.getFirst(), US_ASCII)));
+  }
+
+  /** Sends {@code CINCRBY key -1 MIN 0}. The future holds the new value. */
+  public CompletableFuture<Long> decrementToZero(byte[] key) {
+    var arguments =
+        new CommandArgs<>(ByteArrayCodec.INSTANCE).addKey(key).add(-1).add("MIN").add(0);
+    return findNode(key)
+        .writes()
+        .sendCommand(
+            connection ->
+                connection.dispatch(
+                    WriteCommand.CINCRBY, new ArrayOutput<>(ByteArrayCodec.INSTANCE), arguments))
+        .thenApply(reply -> (Long) reply.getFirst());
+  }
+
+  public static boolean isConflict(Throwable failure) {
+    return failure instanceof RedisCommandExecutionException
+        && String.valueOf(failure.getMessage()).startsWith("CONFLICT ");
   }
 
   @Override

@@ -179,7 +179,8 @@ class HtmlReportTest {
             0,
             0,
             series,
-            null);
+            null,
+            List.of());
     var scenario =
         ScenarioParser.parseScenario(
             "traffic: [{kind: standard, reads_per_s: 1}]", new Overrides());

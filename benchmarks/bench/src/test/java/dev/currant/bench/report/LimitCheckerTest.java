@@ -110,7 +110,8 @@ class LimitCheckerTest {
             0,
             0,
             new TimeSeries(1, List.of(), List.of(), List.of(), List.of()),
-            null);
+            null,
+            List.of());
     BenchmarkResult result = BenchmarkResult.evaluateRun(scenario, measurements);
     List<String> missed =
         result.limits().stream().filter(limit -> !limit.isMet()).map(LimitResult::name).toList();
