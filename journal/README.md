@@ -32,6 +32,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [One owner for the order of a key's writes](key-lanes.md)
 - [Twenty faults that the checks missed](missed-faults.md)
 - [Failover of forwarded requests](forwarding.md)
+- [Update commands: grouping, order and the comparison with Valkey](update-commands.md)
 - [Checking a history while it is recorded](history-checker.md)
 - [The flash sale's latency](flash-sale.md)
 - [Bulk writes](bulk-writes.md)

@@ -6,6 +6,7 @@
   <version>1</version>
 
   <properties>
+    <exec.mainClass>example.PriceExample</exec.mainClass>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -78,9 +79,6 @@
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.3</version>
-        <configuration>
-          <mainClass>example.PriceExample</mainClass>
-        </configuration>
       </plugin>
     </plugins>
   </build>

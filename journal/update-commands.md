@@ -1,0 +1,38 @@
+# Update commands
+
+The core applies a *group* of one key's updates in order, but orders no two groups. An update takes 140 to 200 ms.
+A connection that waited for each one would get 5 to 7 a second, and the target is 5,000.
+
+## Grouping in the key's lane
+
+`KeyLane` already orders a connection's operations on one key. An update is a write that runs alone there, and takes the writes waiting behind it into its `UpdateGroup`.
+Handoffs, refusals, `BUSY` retries and forwarding then treat the group as one write. These details came from reading the code, before any measurement:
+
+- The first update of a lane starts after the rest of its socket read. Otherwise every pipeline would take two rounds, the first for one command.
+- A plain `SET` behind an update joins the group as an unconditional replacement. Otherwise alternating `SET` and `INCR` would cost two waits for each pair.
+- `PipelineWindow` halves when replies take over 300 ms. A queued update takes up to two rounds, so the window would shrink to about 150 commands. It now judges an update by two thirds of its own round.
+
+Rejected: ordered groups that overlap in the core. They would save a shared connection half a round at the median. But the sequencer answers unchanged updates early, and repeats others after a failover, and both would have to respect the chain.
+
+## The Java client
+
+A session promises call order for its writes of a key. A request id names one group, so an update with an id cannot be grouped, and a repeated one cannot be ordered by a connection.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Every update has an id, and waits for the previous one | 7 a second for threads that share a session |
+| No order among updates | Two asynchronous `HSET`s could leave the first value |
+| Separate client-side rounds for increments and for other writes | Each change of kind costs a round, so three price changes a second would fill the deadline |
+| **An id only if no other write of the session and key is in progress, or if all are increments** | Chosen. The others are grouped at the node, and never resent. |
+
+Valkey's commands take no options, and a trailing option would be ambiguous after `HSET`. `CUPDATE count command...` wraps them, so that one parser serves both kinds of client.
+
+## Reads
+
+A cached string still goes from the cache straight into the reply, after two more tests of the row's flags. A forwarding node needs the type and the deadline too.
+A new option would break a mixed cluster, so the target volunteers them in replies to `MAXVALUE`, and only for rows that cannot exist before the upgrade is finalized.
+
+## Comparison with Valkey
+
+`ValkeyComparisonTest` compares whole replies, with type bytes and error texts. Its first run found one difference: quotes around the option in `Unsupported option`.
+Reading the encoder for it found that `Long.MIN_VALUE` was written wrongly, which no earlier command could return.
