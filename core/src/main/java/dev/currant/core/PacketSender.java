@@ -152,7 +152,8 @@ final class PacketSender {
     if (!precedesVotes) {
       report.writeTo(peer.writer);
     }
-    peer.createStatus(
+    peer.receipts
+        .createStatus(
             heartbeats.getLocalMode(),
             parts.bulkPacer.hasLocalReads(nowNanos),
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),

@@ -81,7 +81,7 @@ final class StatusReport {
             + "buffered_bytes=%d,rate_limit_mb_per_s=%.1f",
         peer.isReachable(nowNanos) ? 1 : 0,
         peer.getTrustedWatermark() != null ? 1 : 0,
-        Times.formatMillis(nowNanos - peer.getSafeUntilNanos(nowNanos)),
+        Times.formatMillis(nowNanos - peer.promises.getSafeUntilNanos(nowNanos)),
         Times.formatMillis(parts.hold.computeHoldNanos(peer, nowNanos)),
         Times.formatMillis(peer.getRoundTripNanos()),
         Math.max(0, peer.pacer.getAverageLoss()),

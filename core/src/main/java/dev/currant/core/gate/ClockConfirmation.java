@@ -58,7 +58,7 @@ final class ClockConfirmation {
         peers.getQuorumValue(
             peer ->
                 peer.getCoveredNanos() >= echoNanos
-                    ? peer.getSafeUntilNanos(nowNanos)
+                    ? peer.promises.getSafeUntilNanos(nowNanos)
                     : Times.DISTANT_PAST,
             Times.DISTANT_FUTURE);
     return new ClockSnapshot(confirmedNanos, gainedNanos, echoNanos, echoHorizonNanos);
@@ -69,7 +69,8 @@ final class ClockConfirmation {
     for (Peer peer : peers) {
       latestSafeUntilNanos[peer.index] =
           Math.max(
-              latestSafeUntilNanos[peer.index], peer.getHeldSafeUntilNanos(holdSequence, nowNanos));
+              latestSafeUntilNanos[peer.index],
+              peer.promises.getHeldSafeUntilNanos(holdSequence, nowNanos));
     }
     if (candidateNanos == confirmedNanos) {
       long nextNanos = findCandidateNanos(nowNanos);
@@ -97,10 +98,10 @@ final class ClockConfirmation {
     candidateNanos = nextNanos;
     expiryNanos = Times.DISTANT_PAST;
     for (Peer peer : peers) {
-      peer.setRequiredEchoNanos(nextNanos);
+      peer.promises.setRequiredEchoNanos(nextNanos);
       boolean areEarlierPromisesProven =
-          peer.hasConfirmedWatermark()
-              && peer.getHeldSafeUntilNanos(holdSequence, nowNanos) + toleranceNanos
+          peer.promises.hasConfirmedWatermark()
+              && peer.promises.getHeldSafeUntilNanos(holdSequence, nowNanos) + toleranceNanos
                   >= latestSafeUntilNanos[peer.index];
       if (!areEarlierPromisesProven) {
         expiryNanos = Math.max(expiryNanos, dueClock.getLatestBoundNanos());

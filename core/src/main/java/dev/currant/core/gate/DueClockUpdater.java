@@ -43,7 +43,7 @@ final class DueClockUpdater {
     long safeUntilNanos = DISTANT_FUTURE;
     for (Peer peer : peers) {
       highestRiseNanos = Math.max(highestRiseNanos, measureOffsetRise(peer, nowNanos));
-      safeUntilNanos = Math.min(safeUntilNanos, peer.getBaseSafeUntilNanos(nowNanos));
+      safeUntilNanos = Math.min(safeUntilNanos, peer.promises.getBaseSafeUntilNanos(nowNanos));
       Watermark watermark = peer.getTrustedWatermark();
       if (watermark != null) {
         streamStartClock = Math.max(streamStartClock, watermark.stream().startClock());
@@ -56,7 +56,7 @@ final class DueClockUpdater {
   }
 
   private long measureOffsetRise(Peer peer, long nowNanos) {
-    long localNanos = peer.convertToEarliest(peer.getNewestSendNanos(), nowNanos);
+    long localNanos = peer.promises.convertToEarliest(peer.getNewestSendNanos(), nowNanos);
     if (localNanos == DISTANT_PAST) {
       return 0;
     }

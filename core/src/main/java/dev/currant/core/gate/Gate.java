@@ -110,11 +110,13 @@ public final class Gate {
       horizonNanos =
           Math.max(
               horizonNanos,
-              peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
+              peers.getQuorumValue(
+                  peer -> peer.promises.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       baseHorizonNanos =
           Math.max(
               baseHorizonNanos,
-              peers.getQuorumValue(peer -> peer.getBaseSafeUntilNanos(nowNanos), DISTANT_FUTURE));
+              peers.getQuorumValue(
+                  peer -> peer.promises.getBaseSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       streamClock = Math.max(streamClock, peers.getStreamClock());
       // At W = N the stream clock is the local one, and this disk can return after a wipe.
       long lastingClock =
@@ -139,10 +141,10 @@ public final class Gate {
     long earliestNanos = DISTANT_FUTURE;
     long earliestBaseNanos = DISTANT_FUTURE;
     for (Peer peer : peers) {
-      long baseNanos = peer.getBaseSafeUntilNanos(nowNanos);
+      long baseNanos = peer.promises.getBaseSafeUntilNanos(nowNanos);
       table.setSafeUntilNanos(peer.index, baseNanos);
       earliestBaseNanos = Math.min(earliestBaseNanos, baseNanos);
-      earliestNanos = Math.min(earliestNanos, peer.getSafeUntilNanos(nowNanos));
+      earliestNanos = Math.min(earliestNanos, peer.promises.getSafeUntilNanos(nowNanos));
     }
     if (!local.config.isReadReplica()) {
       table.setSafeUntilNanos(local.config.replicaIndex(), DISTANT_FUTURE);
@@ -168,7 +170,8 @@ public final class Gate {
         : Math.max(
             horizonNanos,
             peers.getQuorumValue(
-                peer -> peer.getHeldSafeUntilNanos(holdSequence, nowNanos), DISTANT_FUTURE));
+                peer -> peer.promises.getHeldSafeUntilNanos(holdSequence, nowNanos),
+                DISTANT_FUTURE));
   }
 
   private GateSnapshot createSnapshot(long nowNanos) {
@@ -180,7 +183,7 @@ public final class Gate {
       long sendNanos =
           watermark == null
               ? DISTANT_PAST
-              : peer.convertToEarliest(watermark.sendNanos(), nowNanos);
+              : peer.promises.convertToEarliest(watermark.sendNanos(), nowNanos);
       expectedHorizonNanos = Math.min(expectedHorizonNanos, sendNanos + ackDelayNanos);
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();

@@ -145,8 +145,8 @@ public final class ReadCoordinator {
                 (answeredPeerMask & (1 << peer.index)) != 0
                     ? DISTANT_FUTURE
                     : read.tokenless
-                        ? peer.getBaseSafeUntilNanos(nowNanos)
-                        : peer.getSafeUntilNanos(nowNanos),
+                        ? peer.promises.getBaseSafeUntilNanos(nowNanos)
+                        : peer.promises.getSafeUntilNanos(nowNanos),
             DISTANT_FUTURE);
     if (read.isCovered(horizonNanos, gate.getStreamClock()) && read.tryClaim()) {
       // A reply names only its sender's highest version, so lower ones may be missing here.

@@ -148,7 +148,7 @@ final class DueTimes {
     }
     boolean isDegraded = payload instanceof EntryBatch;
     for (Peer peer : peers) {
-      long safeUntilNanos = peer.getBaseSafeUntilNanos(nowNanos);
+      long safeUntilNanos = peer.promises.getBaseSafeUntilNanos(nowNanos);
       if (hasReaders && safeUntilNanos < nowNanos - MIN_PAUSE_NANOS) {
         lastPauseNanosByVoter[peer.index] = nowNanos;
       }
@@ -198,9 +198,9 @@ final class DueTimes {
 
   /** A record's times convert only as long as the watermark before it does. */
   private static long convertToEarliest(Peer peer, long peerNanos, long nowNanos) {
-    return peerNanos == DISTANT_PAST || peer.getSafeUntilNanos(nowNanos) == DISTANT_PAST
+    return peerNanos == DISTANT_PAST || peer.promises.getSafeUntilNanos(nowNanos) == DISTANT_PAST
         ? DISTANT_PAST
-        : peer.convertPromiseEnd(peerNanos, nowNanos);
+        : peer.promises.convertPromiseEnd(peerNanos, nowNanos);
   }
 
   private static long convertToLatest(Peer peer, long peerNanos, long nowNanos) {

@@ -68,7 +68,7 @@ public final class ReadReplicaGates {
       gates.twoVotesNanos = DISTANT_FUTURE;
       for (Peer other : voters) {
         long safeUntilNanos =
-            other.equals(voter) ? DISTANT_FUTURE : other.getSafeUntilNanos(nowNanos);
+            other.equals(voter) ? DISTANT_FUTURE : other.promises.getSafeUntilNanos(nowNanos);
         gates.twoVotesNanos = Math.clamp(safeUntilNanos, gates.oneVoteNanos, gates.twoVotesNanos);
         gates.oneVoteNanos = Math.min(gates.oneVoteNanos, safeUntilNanos);
       }
@@ -97,7 +97,7 @@ public final class ReadReplicaGates {
       gates.latestFirmNanos =
           Math.max(
               gates.latestFirmNanos,
-              voter.convertToEarliest(record.firmNanos(), inFlight.arrivalNanos));
+              voter.promises.convertToEarliest(record.firmNanos(), inFlight.arrivalNanos));
       voteCount++;
     }
   }
@@ -132,7 +132,7 @@ public final class ReadReplicaGates {
 
   /** A firm time converts only as long as the watermark before it does. */
   private void updateOffset(VoterGates gates, Peer voter, long nowNanos) {
-    boolean convertible = voter.getSafeUntilNanos(nowNanos) != DISTANT_PAST;
+    boolean convertible = voter.promises.getSafeUntilNanos(nowNanos) != DISTANT_PAST;
     if (!convertible || !gates.isCurrent(voter)) {
       while (!gates.votes.isEmpty()) {
         removeEntry(gates.votes.first().inFlight);
@@ -140,6 +140,6 @@ public final class ReadReplicaGates {
     }
     gates.stream = convertible ? voter.getIncoming() : null;
     gates.validSincePeerNanos = voter.clock.getValidSincePeerNanos();
-    gates.timeConverter = firmNanos -> voter.convertPromiseEnd(firmNanos, nowNanos);
+    gates.timeConverter = firmNanos -> voter.promises.convertPromiseEnd(firmNanos, nowNanos);
   }
 }

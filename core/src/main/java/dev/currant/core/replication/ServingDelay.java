@@ -36,7 +36,8 @@ final class ServingDelay {
 
   /** Shortens the delay once the peers' watermarks can be used. */
   void observeWatermarks(long nowNanos) {
-    if (peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), 0) > Times.DISTANT_PAST) {
+    if (peers.getQuorumValue(peer -> peer.promises.getSafeUntilNanos(nowNanos), 0)
+        > Times.DISTANT_PAST) {
       earliestServingNanos = Math.min(earliestServingNanos, nowNanos + HOLD_START_NANOS);
     }
   }
