@@ -1,5 +1,7 @@
 package dev.currant.core.due;
 
+import static dev.currant.core.api.Invariants.checkInvariant;
+
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
@@ -68,6 +70,10 @@ public final class VersionSelector {
   /** Overwrites {@code row}, which is the row that was read, if an older version is selected. */
   public void copySelectedRow(Row row) {
     if (selected != null && selected.version != rowVersion) {
+      checkInvariant(
+          selected.version < rowVersion,
+          "a read selects no version above the row that it has read",
+          selected.version);
       row.copyFrom(selected.row);
     }
   }

@@ -443,6 +443,10 @@ public final class EntryTable {
     inFlight.visible = true;
     pendingByVersion.removeEntry(inFlight);
     pendingBytes -= payload.getSizeBytes();
+    checkInvariant(
+        getPendingCount() > 0 || pendingBytes == 0,
+        "an entry releases the bytes that it was charged",
+        inFlight.version);
     if (payload instanceof EntryBatch) {
       pendingBatchCount.decrementAndGet();
     }

@@ -229,6 +229,8 @@ public final class GroupCommit {
       return;
     }
     long clock = local.clock.advanceClock(nowNanos, 0);
+    checkInvariant(
+        clock > durableClock, "a batch has a higher clock than every durable one", clock);
     List<Payload> pendingRows = new ArrayList<>();
     List<Payload> committedRows = queuedCommittedRows;
     List<Flush> flushes = new ArrayList<>(queuedEntries.size());
@@ -324,6 +326,10 @@ public final class GroupCommit {
   }
 
   private void completeBatch(LogBatch batch, List<Flush> flushes, FlushListener listener) {
+    checkInvariant(
+        batch.clock() == inFlightClock,
+        "the log completes only the batch in flight",
+        batch.clock());
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
     updateBulkLimit();
     checkInvariant(

@@ -358,6 +358,10 @@ public final class Replicator {
     }
     acknowledgeIfDue(inFlight);
     if (committed && !inFlight.queuedForLog) {
+      checkInvariant(
+          inFlight.visible && inFlight.loggedAsCommitted,
+          "an entry keeps its rows until they are visible and logged as committed",
+          inFlight.version);
       inFlight.payload = null;
       publisher.notifyWaitingPeers(inFlight);
     }
@@ -417,6 +421,8 @@ public final class Replicator {
           peers.isWriteQuorum(inFlight.voterMask),
           "an acknowledged write has W votes",
           inFlight.version);
+      checkInvariant(
+          !inFlight.discarded, "a discarded write is not acknowledged", inFlight.version);
       inFlight.write = null;
       if (inFlight.dueTime != null) {
         inFlight.dueTime.markSettled(nowNanos);

@@ -56,6 +56,11 @@ public final class VotePublisher {
         inFlight.visible || !inFlight.gating || inFlight.gateAdvanced,
         "an entry is visible or gates every read before this replica votes for it",
         inFlight.version);
+    checkInvariant(
+        inFlight.hasVoteOf(localIndex)
+            && (inFlight.loggedAsCommitted || inFlight.pendingBatchClock != 0),
+        "a replica publishes a vote only for an entry in its log",
+        inFlight.version);
     // A snapshot import brings control rows that no stream has carried.
     int settledEpoch = local.slots.getView().committed.getSettledEpoch();
     if (settledEpoch > publishedEpoch) {
