@@ -1,5 +1,8 @@
 package dev.currant.simulation.javaclient;
 
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
+import dev.currant.client.RequestOptions;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** The reads and writes of all Java clients of a run. */
 final class CallHistory {
   private static final double PADDING_PROBABILITY = 0.2;
+
+  /** A cancelled write can get a version until its deadline. */
+  private static final long MAX_DEADLINE_NANOS =
+      RequestOptions.DEFAULT.getDeadlineMillis() * MILLISECOND;
 
   final ServerCluster cluster;
   final SimulationContext context;
@@ -100,7 +107,8 @@ final class CallHistory {
             write.writeId,
             write.value == null,
             outcome,
-            version));
+            version,
+            write.cancelled ? MAX_DEADLINE_NANOS : 0));
     traceOperation(write, version);
     writeListener.accept(write);
   }
@@ -138,9 +146,7 @@ final class CallHistory {
     writes.stream()
         .collect(Collectors.groupingBy(write -> write.keyIndex))
         .values()
-        .forEach(
-            keyWrites ->
-                WriteOrderCheck.checkWrites(keyWrites, scenario.isWithinTimingAssumption()));
+        .forEach(keyWrites -> WriteOrderCheck.checkWrites(keyWrites, scenario));
     HistoryChecker checker = new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption());
     checker.addOperations(operations);
     List<Verdict> verdicts =

@@ -4,6 +4,8 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.history.WriteRecord;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,8 @@ final class WriteOrderCheck {
   private WriteOrderCheck() {}
 
   /** {@code writes} are the finished writes of one key, in the order of their calls. */
-  static void checkWrites(List<Write> writes, boolean assumesTiming) {
+  static void checkWrites(List<Write> writes, Scenario scenario) {
+    long maxLagNanos = MAX_CLOCK_LAG_NANOS + findLagAfterClockStop(scenario);
     List<Write> committedWrites = writes.stream().filter(write -> write.version != 0).toList();
     Map<Integer, Write> lastWritesBySession = new HashMap<>();
     for (Write write : committedWrites) {
@@ -30,16 +33,24 @@ final class WriteOrderCheck {
       if (previous != null && previous.version >= write.version) {
         throw new Violation("CALL_ORDER", previous + "\n    replaced " + write);
       }
-      if (assumesTiming && write.outcome == WriteRecord.Outcome.UNKNOWN && !write.cancelled) {
-        committedWrites.forEach(other -> checkUnknownWrite(write, other));
+      if (scenario.isWithinTimingAssumption()
+          && write.outcome == WriteRecord.Outcome.UNKNOWN
+          && !write.cancelled) {
+        committedWrites.forEach(other -> checkUnknownWrite(write, other, maxLagNanos));
       }
     }
   }
 
+  /** After a hidden stop, the voters follow each other's clocks one link delay behind. */
+  private static long findLagAfterClockStop(Scenario scenario) {
+    return scenario.stopsNodeClock()
+        ? Arrays.stream(scenario.delayNanos).flatMapToLong(Arrays::stream).max().orElseThrow()
+        : 0;
+  }
+
   /** The client reports {@code UNKNOWN} only once the write can no longer get a version. */
-  private static void checkUnknownWrite(Write unknown, Write other) {
-    if (other.sentNanos > unknown.receivedNanos
-        && other.version < unknown.version - MAX_CLOCK_LAG_NANOS) {
+  private static void checkUnknownWrite(Write unknown, Write other, long maxLagNanos) {
+    if (other.sentNanos > unknown.receivedNanos && other.version < unknown.version - maxLagNanos) {
       throw new Violation("UNKNOWN_WRITE_ORDER", unknown + "\n    replaced " + other);
     }
   }

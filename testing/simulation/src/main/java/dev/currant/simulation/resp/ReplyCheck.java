@@ -23,6 +23,12 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
   /** A forwarding link relies on a probe reply for this long. */
   private static final long MAX_FREEZE_DETECTION_NANOS = 200 * MILLISECOND;
 
+  /**
+   * A voter's first votes have the longest hold, and three windows of reports keep that. At W = N,
+   * rows have no due times, so a read without a token meanwhile waits for the whole hold.
+   */
+  private static final long START_HOLD_REPORT_NANOS = 3 * SECOND;
+
   void checkReply(Command command) {
     checkErrors(command, command.reply);
     long deadlineNanos = command.sentNanos + command.deadlineMillis * MILLISECOND;
@@ -59,12 +65,10 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
 
   /** With {@code CLOCK}, a wait behind the commands of a paused connection counts too. */
   private boolean mayFail(Command command, RespValue error) {
-    // After a stop of its clock, a node takes its rows for unsettled for as long as the stop
-    // lasted.
-    boolean mayAwaitStoppedClock =
-        scenario.replicas.stopsNodeClock()
-            && command.session == null
-            && error.getText().startsWith("DEADLINE the confidence");
+    boolean mayAwaitStartHold =
+        error.getText().startsWith("DEADLINE the row may not have reached")
+            && scenario.replicas.writeQuorum == scenario.replicas.replicaCount
+            && isDisturbedSince(command.sentNanos - START_HOLD_REPORT_NANOS);
     // Each of these reserves 4 MiB.
     boolean mayLackMemory =
         scenario.clientMemoryMb < 1024
@@ -74,7 +78,7 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
     boolean mayFollowLostWrite =
         error.getText().endsWith("an earlier write of the key may still appear")
             && isDisturbedSince(command.sentNanos - SECOND);
-    return mayAwaitStoppedClock
+    return mayAwaitStartHold
         || mayFollowLostWrite
         || mayLackMemory
         || command.deadlineMillis > 0
