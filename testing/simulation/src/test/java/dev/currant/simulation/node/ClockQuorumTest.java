@@ -136,6 +136,8 @@ class ClockQuorumTest {
     shard.runFor(100);
     shard.getNode(1).getDiskConditions().throttleNanos = 0;
     shard.killNode(1, 1);
+    // Otherwise node 2's lagging wall clock would make node 1 wait for node 0.
+    shard.getNode(1).getClock().stepWallClock(-8000 * MILLISECOND);
 
     shard.changeLinksTo(2, link -> link.cutCount--);
     shard.runUntilServing();
