@@ -99,8 +99,9 @@ public final class FaultInjector {
               endNanos,
               () -> {
                 process.getScheduler().pauseAllThreadsUntil(endNanos);
-                if (shard.getScenario().stopsEveryClockInSuspend()) {
-                  node.getClock().stopClocksUntil(endNanos, /* includesWallClock= */ true);
+                if (shard.getScenario().stopsIntervalClockInSuspend()) {
+                  node.getClock()
+                      .stopClocksUntil(endNanos, shard.getScenario().stopsEveryClockInSuspend());
                 } else {
                   node.getClock().suspendUntil(endNanos);
                 }

@@ -58,6 +58,9 @@ public final class Scenario {
   /** Whether a hypervisor hides suspends from the kernel, as far as the timing model allows. */
   public boolean hidesSuspends = true;
 
+  /** Whether a suspend is hidden even between synchronized wall clocks, which then step forward. */
+  public boolean stepsWallClockAfterSuspends;
+
   /** One-way delays, indexed by the sending node and then the receiving node. */
   public long[][] delayNanos;
 
@@ -247,13 +250,17 @@ public final class Scenario {
     return purgePolicy.enabled() && !purgePolicy.equals(PurgePolicy.DEFAULT);
   }
 
+  public boolean stopsIntervalClockInSuspend() {
+    return stopsEveryClockInSuspend() || (hidesSuspends && stepsWallClockAfterSuspends);
+  }
+
   public boolean stopsEveryClockInSuspend() {
     return hidesSuspends && timingModel.allowsWallClockSkew();
   }
 
-  /** Returns whether every clock of some node stops, so that the node cannot measure the stop. */
+  /** Returns whether the interval clock of some node stops, and so misses that time. */
   public boolean stopsNodeClock() {
-    return stopsEveryClockInSuspend()
+    return stopsIntervalClockInSuspend()
         && Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault))
             .anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
   }

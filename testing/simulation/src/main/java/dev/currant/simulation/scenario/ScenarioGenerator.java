@@ -133,6 +133,7 @@ public final class ScenarioGenerator {
               generator.choices.drawOneOf(30, 100, 250),
               generator.choices.drawOneOf(0, 0.05, 0.2, 0.5));
     }
+    generator.scenario.stepsWallClockAfterSuspends = generator.choices.drawBoolean(0.5);
     return generator.scenario;
   }
 

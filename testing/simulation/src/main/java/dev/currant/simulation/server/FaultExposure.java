@@ -16,7 +16,7 @@ public record FaultExposure(ServerCluster cluster) {
    */
   public boolean precedesStopDetection(int regionIndex, long sentNanos) {
     Scenario scenario = cluster.getScenario().replicas;
-    return scenario.stopsEveryClockInSuspend()
+    return scenario.stopsIntervalClockInSuspend()
         && cluster.getReplicas().listNodes().stream()
             .filter(node -> scenario.getRegion(node.getIndex()) == regionIndex)
             .anyMatch(node -> node.precedesStopDetection(sentNanos));
