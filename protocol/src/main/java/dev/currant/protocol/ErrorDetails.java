@@ -44,5 +44,9 @@ public final class ErrorDetails {
 
   public static final String SLOW_DISK_PREFIX = "the disk is ";
 
+  /** Precedes the error that the second attempt of an update got. */
+  public static final String FAILED_REPETITION_PREFIX =
+      "the update was not confirmed, and its repetition got ";
+
   private ErrorDetails() {}
 }

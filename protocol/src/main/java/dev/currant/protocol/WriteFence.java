@@ -39,6 +39,9 @@ public final class WriteFence {
   /** NTP can speed a clock up by one part in this many. */
   private static final long SLEW_DIVISOR = 12;
 
+  /** A voter's clock follows the highest one within a one-way link delay. */
+  private static final long MAX_VOTER_LAG_NANOS = 250_000_000;
+
   private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   private boolean hasSample;
   private boolean sampleHealthy;
@@ -94,6 +97,12 @@ public final class WriteFence {
   public long computeBeforeClock(long nowNanos, long expiryNanos) {
     long excessAgeNanos = Math.max(0, nowNanos - sampleNanos - MAX_SAMPLE_AGE_NANOS);
     return hasSample ? convertToShardClock(expiryNanos - excessAgeNanos) : NO_BEFORE_CLOCK;
+  }
+
+  /** Returns a recent clock that every voter has passed. Needs {@link #hasRecentSample}. */
+  public long computePastClock(long nowNanos) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    return slewedSampleClock + elapsedNanos - elapsedNanos / SLEW_DIVISOR - MAX_VOTER_LAG_NANOS;
   }
 
   /** Returns whether an attempt that is sent now gets a {@code BEFORE} for its whole lifetime. */

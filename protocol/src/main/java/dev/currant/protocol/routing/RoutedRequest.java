@@ -1,6 +1,7 @@
 package dev.currant.protocol.routing;
 
 import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.resp.RespEncoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the subclass
  */
 public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWheel.Timer {
+  private static final byte[] AFTER = RespEncoder.encodeArguments("AFTER");
+  private static final byte[] BEFORE = RespEncoder.encodeArguments("BEFORE");
+  private static final byte[] REQUEST_ID = RespEncoder.encodeArguments("REQUESTID");
+
   public long deadlineNanos;
 
   /** Links the router's active requests. Before the request starts, its owner may use it. */
@@ -31,6 +36,18 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
   public long expiryNanos;
 
   public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
+  /** The {@code AFTER} of a write's last attempt. */
+  long afterClock;
+
+  /** Not 0 for an update that its sender may repeat. Such an update is in no lane. */
+  public long requestId;
+
+  /** The {@code AFTER} of the attempt that this update repeats, or 0. */
+  long firstAfterClock;
+
+  /** The copies that may still answer an attempt that was given up. */
+  int ignoredMask;
 
   /** Whether this write has an unknown outcome, and only waits for {@code expiryNanos}. */
   public boolean abandoned;
@@ -84,10 +101,41 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
     return timedMask != 0;
   }
 
+  /** Returns whether an earlier attempt may have applied, so that no refusal is definite. */
+  public final boolean isRepeated() {
+    return firstAfterClock != 0;
+  }
+
+  /** A late "no change" from these copies would be wrong once a repetition has applied. */
+  public final void ignoreSentAttempts() {
+    ignoredMask |= sentMask;
+  }
+
+  /** Returns the number of arguments that {@link #encodeWriteOptions} writes. */
+  public final int countWriteOptions() {
+    return 4 + (requestId == 0 ? 0 : 2) + (isRepeated() ? 2 : 0);
+  }
+
+  /** Writes the options that bound and identify the attempt of {@link ShardRouter#setExpiry}. */
+  public final void encodeWriteOptions(RespEncoder writer) {
+    writer.writeRaw(AFTER);
+    writer.writeBulkNumber(afterClock);
+    writer.writeRaw(BEFORE);
+    writer.writeBulkNumber(beforeClock);
+    if (requestId != 0) {
+      writer.writeRaw(REQUEST_ID);
+      writer.writeBulkNumber(requestId);
+    }
+    if (isRepeated()) {
+      writer.writeBulk("FIRSTAFTER");
+      writer.writeBulkNumber(firstAfterClock);
+    }
+  }
+
   /** Ends the attempt at {@code target}, and returns whether its outcome still matters. */
   public final boolean endAttempt(Target target) {
     attemptMask &= ~target.getAttemptBit();
     sentMask &= ~target.getAttemptBit();
-    return !finished && !abandoned;
+    return !finished && !abandoned && (ignoredMask & target.getAttemptBit()) == 0;
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An active read has an attempt at the best healthy copy that has not refused it; earlier
  * attempts keep racing. An active write has at most one attempt, which always has a {@code BEFORE}.
  * A write whose outcome is unknown ends only once no replica can stamp it, and the shard's later
- * writes are ordered after it.
+ * writes are ordered after it. An update with a request id is repeated once at that point.
  */
 public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   /** What differs between the Java client and a forwarding node. */
@@ -45,6 +45,12 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
 
   /** How long writes wait for a suspected local voter. Unlike reads, they cannot race. */
   static final long WRITE_GRACE_NANOS = 20 * Times.NANOS_PER_MILLI;
+
+  /** With less time left, a repeated update would not be confirmed either. */
+  private static final long MIN_REPETITION_NANOS = 100 * Times.NANOS_PER_MILLI;
+
+  /** An attempt lasts half of this at most, so that its repetition still finds the receipts. */
+  private static final long MAX_UPDATE_TIMEOUT_NANOS = 4000 * Times.NANOS_PER_MILLI;
 
   public final TargetSelector<T> selector = new TargetSelector<>();
 
@@ -112,6 +118,8 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
           target == null
               ? sender.handleMissingTarget(request, nowNanos)
               : tryTarget(request, target, nowNanos);
+    } else if (isStalledUpdate(request, Math.max(nowNanos, request.expiryNanos))) {
+      retryNanos = request.expiryNanos;
     }
     if (!request.finished) {
       long hedgeNanos = Math.min(request.hedgeNanos, request.localHedgeNanos);
@@ -211,10 +219,20 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
    */
   public void setExpiry(
       R write, T target, long timeoutNanos, boolean isLastAttempt, long nowNanos) {
+    long attemptTimeoutNanos = timeoutNanos;
+    write.afterClock = writeFence.getAfterClock();
+    if (write.requestId != 0 && !write.isRepeated()) {
+      // A repetition needs the receipt of every row of the key above this clock.
+      write.afterClock =
+          Math.max(write.afterClock, Math.max(1, writeFence.computePastClock(nowNanos)));
+      attemptTimeoutNanos = Math.min(timeoutNanos, MAX_UPDATE_TIMEOUT_NANOS);
+    }
+
     write.expiryNanos =
         isLastAttempt
             ? nowNanos + timeoutNanos
-            : WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, target.getRoundTripNanos());
+            : WriteFence.computeExpiryNanos(
+                nowNanos, attemptTimeoutNanos, target.getRoundTripNanos());
     write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
   }
 
@@ -249,6 +267,38 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   }
 
   /**
+   * Returns whether the sender should abandon an update's attempt at a silent copy, to repeat it.
+   */
+  public boolean isStalledUpdate(R request, long nowNanos) {
+    return canRepeat(request, nowNanos)
+        && request.sentMask != 0
+        && nowNanos >= request.expiryNanos
+        && !hasHealthyAttempt(request);
+  }
+
+  /** Routes an update again for which {@link #abandonWrite} has returned true, if that is safe. */
+  public boolean tryRepeatUpdate(R update, long nowNanos) {
+    if (!canRepeat(update, nowNanos)) {
+      return false;
+    }
+
+    update.firstAfterClock = update.afterClock;
+    update.ignoreSentAttempts();
+    update.refusedMask = update.ignoredMask;
+    update.attemptMask = 0;
+    update.sentMask = 0;
+    update.abandoned = false;
+    routeRequest(update, nowNanos);
+    return true;
+  }
+
+  private boolean canRepeat(R request, long nowNanos) {
+    return request.requestId != 0
+        && !request.isRepeated()
+        && request.deadlineNanos - nowNanos >= MIN_REPETITION_NANOS;
+  }
+
+  /**
    * Ends {@code request} with {@code errorCode}, or with success if that is null. {@link
    * #resumeWrites} must follow.
    */
@@ -274,7 +324,7 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   }
 
   private int findExcludedMask(R request) {
-    return sender.findExcludedMask(request) | request.refusedMask;
+    return sender.findExcludedMask(request) | request.refusedMask | request.ignoredMask;
   }
 
   /** Bulk writes stay, since they slow down whichever voter takes them. */

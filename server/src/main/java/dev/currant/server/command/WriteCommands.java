@@ -209,6 +209,8 @@ final class WriteCommands {
       Envelope envelope) {
     if (settings.options.bulk || settings.options.backfill) {
       throw new CommandException("an atomic update cannot have BULK, BACKFILL or MAXVERSION");
+    } else if (settings.options.firstAfterClock != 0 && settings.options.requestId == 0) {
+      throw new CommandException("option FIRSTAFTER needs REQUESTID");
     }
     requireFinalizedUpgrade();
     checkUpdateSize(UpdateGroup.measureUpdates(updates));

@@ -1,6 +1,7 @@
 package dev.currant.server.forward;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.routing.RoutedRequest;
 import dev.currant.server.resp.Reply;
 import java.util.List;
@@ -109,6 +110,16 @@ public final class ForwardedRequest extends RoutedRequest<ForwardedRequest> {
   @Override
   public void handleTimer(long nowNanos) {
     Objects.requireNonNull(timerHandler).accept(this, nowNanos);
+  }
+
+  /** Returns the reply for the client, given that of the last attempt. */
+  Reply interpretReply(Reply reply) {
+    ErrorCode code = reply.getErrorCode();
+    return !isRepeated() || code == null || code == ErrorCode.UNKNOWN
+        ? reply
+        : Reply.createError(
+            ErrorCode.UNKNOWN,
+            ErrorDetails.FAILED_REPETITION_PREFIX + code + " " + reply.getText());
   }
 
   boolean isCancelled() {

@@ -2,7 +2,6 @@ package dev.currant.server.forward;
 
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.HealthState;
-import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.routing.FailureDetector;
 import dev.currant.protocol.routing.Target;
 import dev.currant.protocol.routing.Times;
@@ -78,7 +77,6 @@ final class Link implements Target {
   private static final long IGNORED_REPLY_ID = Long.MAX_VALUE;
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final int ADDED_ARGUMENT_COUNT = 7;
-  private static final int FENCE_ARGUMENT_COUNT = 4;
 
   /** Longer than the Java client's, which reads its socket once more before it suspects a node. */
   private static final long PROBE_TIMEOUT_NANOS = 5_000_000;
@@ -104,7 +102,6 @@ final class Link implements Target {
   private final Address address;
   private final @Nullable PeerTls tls;
 
-  private final WriteFence writeFence;
   private final Listener listener;
   private final RespWriter writer = new RespWriter();
 
@@ -118,12 +115,7 @@ final class Link implements Target {
   /** When a probe was last answered or a connection last ended, or 0 before that. */
   private long reportNanos;
 
-  Link(
-      Context linkContext,
-      Topology.Node target,
-      int bit,
-      WriteFence writeFence,
-      Listener listener) {
+  Link(Context linkContext, Topology.Node target, int bit, Listener listener) {
     this.linkContext = linkContext;
     this.eventLoop = linkContext.eventLoop();
     this.nodeId = target.id();
@@ -132,7 +124,6 @@ final class Link implements Target {
     this.sameRegion = target.region().equals(linkContext.localRegion());
     this.tls = linkContext.tls();
     this.bit = bit;
-    this.writeFence = writeFence;
     this.listener = listener;
     detector.setIdleProbeIntervalNanos(IDLE_PROBE_INTERVAL_NANOS);
   }
@@ -252,7 +243,7 @@ final class Link implements Target {
     long remainingNanos = request.deadlineNanos - nowNanos;
     // The target's own error says more than a local timeout, so leave it time to arrive.
     long timeoutNanos = remainingNanos - getRoundTripNanos();
-    int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
+    int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? request.countWriteOptions() : 0);
     boolean needsQuorum = request.monotonic && !isRegionVoter();
     addedCount += (request.monotonic ? 1 : 0) + (needsQuorum ? 1 : 0);
     addedCount += request.abandonmentCheck == null ? 0 : 2;
@@ -275,10 +266,7 @@ final class Link implements Target {
     writer.writeBulkNumber(nowNanos);
     if (request.write) {
 
-      writer.writeBulk("AFTER");
-      writer.writeBulkNumber(writeFence.getAfterClock());
-      writer.writeBulk("BEFORE");
-      writer.writeBulkNumber(request.beforeClock);
+      request.encodeWriteOptions(writer);
     }
   }
 

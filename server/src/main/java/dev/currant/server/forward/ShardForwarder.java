@@ -102,7 +102,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     targetsByMemberId.forEach(
         (memberId, target) -> {
           if (links.stream().noneMatch(link -> link.target.equals(target))) {
-            links.add(new Link(context, target, 1 << memberId, writeFence, this));
+            links.add(new Link(context, target, 1 << memberId, this));
           }
         });
     links.sort(Comparator.comparingInt(link -> link.bit));
@@ -395,6 +395,8 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
           request,
           request.write ? writeCode : ErrorCode.DEADLINE,
           "no replica answered before the deadline");
+    } else if (router.isStalledUpdate(request, nowNanos)) {
+      failRequest(request, ErrorCode.UNKNOWN, "the replica stopped answering");
     } else {
       router.startDueHedges(request, nowNanos);
       router.routeRequest(request, nowNanos);
@@ -409,15 +411,18 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   }
 
   /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
-  private void settleRequest(ForwardedRequest request, Reply reply) {
+  private void settleRequest(ForwardedRequest request, Reply lastReply) {
+    Reply reply = request.interpretReply(lastReply);
+    request.ignoreSentAttempts();
     for (Link link : links) {
       endAttempt(request, link);
     }
-    if (request.write
-        && reply.getErrorCode() == ErrorCode.UNKNOWN
-        && !router.abandonWrite(request, context.getNanos())) {
-      request.unknownOutcome = reply;
-      return;
+    if (request.write && reply.getErrorCode() == ErrorCode.UNKNOWN) {
+      boolean hasExpired = router.abandonWrite(request, context.getNanos());
+      request.unknownOutcome = hasExpired ? null : reply;
+      if (!hasExpired || router.tryRepeatUpdate(request, context.getNanos())) {
+        return;
+      }
     }
     requestsById.remove(request.id);
     sampledRead = request.hasTimedAttempt() ? request : sampledRead;

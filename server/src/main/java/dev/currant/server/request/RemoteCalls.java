@@ -156,10 +156,6 @@ final class RemoteCalls {
     if (operation.write) {
       addWrite(operation);
       addWriteOptions(settings.options);
-      if (operation.group != null && !settings.local && settings.options.requestId == 0) {
-        addArgument("REQUESTID");
-        addArgument(random.nextLong(1, Long.MAX_VALUE));
-      }
     } else {
       addArgument("CGET");
       addArgument(operation.key);
@@ -367,6 +363,9 @@ final class RemoteCalls {
     request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
     request.checksVersions = checksVersions;
     if (operation != null && operation.write) {
+      if (operation.group != null && kind == Kind.WRITE && settings.options.requestId == 0) {
+        request.requestId = random.nextLong(1, Long.MAX_VALUE);
+      }
       request.keyHash = KeyHash.hashKey(operation.key);
       request.abandonmentCheck =
           operation.request.canBeAbandoned() ? operation::wasAbandoned : null;

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Node a0 forwards to shard 1, whose replicas a1 and b1 are scripted. */
@@ -104,6 +105,25 @@ final class ForwarderTest {
 
     assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
     assertThat(near.commandNames).doesNotContain("CSET");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISCONNECT, ANSWER,", "FROZEN, ANSWER,", "DISCONNECT, REFUSE, UNKNOWN"})
+  void updateIsRepeatedInAnotherRegion(Mode fault, Mode farMode, ErrorCode expectedCode)
+      throws Exception {
+    far.mode = Mode.REFUSE;
+    near.modeAfterCommand = fault;
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    ForwardedRequest request = createRequest("UPDATEGROUP", Kind.WRITE, LONG_TIMEOUT_MILLIS, reply);
+    request.requestId = 7;
+    forwarder.forwardRequest(1, request);
+    TestCluster.waitUntil("a1 has the update", () -> near.commandNames.contains("UPDATEGROUP"));
+    far.mode = farMode;
+
+    assertThat(reply.get(60, TimeUnit.SECONDS).getErrorCode()).isEqualTo(expectedCode);
+    assertThat(far.getLastOption("REQUESTID")).isEqualTo(7);
+    assertThat(far.getLastOption("FIRSTAFTER")).isEqualTo(near.getLastOption("AFTER"));
+    assertThat(far.getLastOption("AFTER")).isEqualTo(near.getLastOption("BEFORE"));
   }
 
   @Test
@@ -254,12 +274,15 @@ final class ForwarderTest {
   }
 
   private CompletableFuture<Reply> startCommand(String name, Kind kind, long timeoutMillis) {
-    RespWriter writer = new RespWriter();
-    writer.writeBulk(name);
-    long deadlineNanos = CLOCK.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    forwarder.forwardRequest(
-        1, new ForwardedRequest(writer.removeBytes(0), 1, kind, deadlineNanos, reply::complete));
+    forwarder.forwardRequest(1, createRequest(name, kind, timeoutMillis, reply));
     return reply.orTimeout(60, TimeUnit.SECONDS);
+  }
+
+  private static ForwardedRequest createRequest(
+      String name, Kind kind, long timeoutMillis, CompletableFuture<Reply> reply) {
+    long deadlineNanos = CLOCK.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    return new ForwardedRequest(
+        RespWriter.encodeArguments(name), 1, kind, deadlineNanos, reply::complete);
   }
 }

@@ -28,6 +28,10 @@ final class ScriptedNode implements AutoCloseable {
 
   final List<Object> commandNames = new CopyOnWriteArrayList<>();
   volatile Mode mode = Mode.ANSWER;
+
+  /** If not null, it becomes the mode when a command other than a probe arrives. */
+  volatile Mode modeAfterCommand;
+
   volatile List<Object> lastCommand = List.of();
   volatile long clockOffsetNanos = 1L << 60;
 
@@ -68,6 +72,9 @@ final class ScriptedNode implements AutoCloseable {
         boolean probe = command.get(2).equals("HEALTH");
         if (!probe) {
           lastCommand = command;
+          if (modeAfterCommand != null) {
+            mode = modeAfterCommand;
+          }
           commandNames.add(command.get(2));
         }
         if (mode == Mode.DISCONNECT && !probe) {

@@ -62,7 +62,7 @@ public final class EventLoop implements IoThread.Task {
   }
 
   public static CurrantException createClosedError(Request request) {
-    boolean mayAppear = !request.isRead() && request.sentMask != 0;
+    boolean mayAppear = !request.isRead() && (request.sentMask != 0 || request.isRepeated());
     return CurrantException.createForCode(
         mayAppear ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, "the client is closed");
   }

@@ -15,8 +15,6 @@ public final class RequestEncoder {
   private static final byte[] LOCAL = RespEncoder.encodeArguments("LOCAL");
   private static final byte[] CLOCK = RespEncoder.encodeArguments("CLOCK");
   private static final byte[] BULK = RespEncoder.encodeArguments("BULK");
-  private static final byte[] AFTER = RespEncoder.encodeArguments("AFTER");
-  private static final byte[] BEFORE = RespEncoder.encodeArguments("BEFORE");
   private static final byte[] DEADLINE = RespEncoder.encodeArguments("DEADLINE");
   private static final byte[] SESSION = RespEncoder.encodeArguments("SESSION");
 
@@ -80,7 +78,7 @@ public final class RequestEncoder {
   }
 
   private static int countWriteArguments(Request write) {
-    return (write.options.isBulk() ? 1 : 0) + 4;
+    return (write.options.isBulk() ? 1 : 0) + write.countWriteOptions();
   }
 
   private void encodeWriteOptions(Request write) {
@@ -88,9 +86,6 @@ public final class RequestEncoder {
       writer.writeRaw(BULK);
     }
 
-    writer.writeRaw(AFTER);
-    writer.writeBulkNumber(write.getShard().writeFence.getAfterClock());
-    writer.writeRaw(BEFORE);
-    writer.writeBulkNumber(write.beforeClock);
+    write.encodeWriteOptions(writer);
   }
 }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** An atomic update. */
 public final class UpdateRequest<T extends @Nullable Object>
     extends KeyWriteRequest<UpdateResult<T>> {
-  private static final byte[] REQUEST_ID = RespEncoder.encodeArguments("REQUESTID");
-
-  private final long requestId;
   private UpdateCommand<T> command;
 
   /** A node orders an update among its connection's writes only if it has no request id. */
@@ -34,16 +31,12 @@ public final class UpdateRequest<T extends @Nullable Object>
 
   @Override
   int getArgumentCount() {
-    return command.getArgumentCount() + (requestId == 0 ? 0 : 2);
+    return command.getArgumentCount();
   }
 
   @Override
   void encodeCommand(RespEncoder writer) {
     command.encodeCommand(writer, key);
-    if (requestId != 0) {
-      writer.writeRaw(REQUEST_ID);
-      writer.writeBulkNumber(requestId);
-    }
   }
 
   @Override

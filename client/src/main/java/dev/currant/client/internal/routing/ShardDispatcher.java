@@ -16,6 +16,7 @@ import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.KeyHash;
@@ -25,6 +26,7 @@ import dev.currant.protocol.routing.TargetSelector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,10 @@ public final class ShardDispatcher
    * leave.
    */
   private static final int DEADLINE_TO_BACKLOG_RATIO = 16;
+
+  /** The errors of a repeated update that also hold for its first attempt. */
+  private static final Set<ErrorCode> REPETITION_ERROR_CODES =
+      Set.of(ErrorCode.CONFLICT, ErrorCode.WRONGTYPE, ErrorCode.UNKNOWN);
 
   private record Backlog(long delayNanos, CurrantException error) {}
 
@@ -352,7 +358,9 @@ public final class ShardDispatcher
       settleRequest(request, request.lastError, nowNanos);
       return;
     }
-    if (nowNanos >= request.deadlineNanos || request.isCancelled()) {
+    if (nowNanos >= request.deadlineNanos
+        || request.isCancelled()
+        || router.isStalledUpdate(request, nowNanos)) {
       settleRequest(request, createTimeoutError(request), nowNanos);
       return;
     }
@@ -461,6 +469,14 @@ public final class ShardDispatcher
 
   /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
   private void settleRequest(Request request, @Nullable CurrantException error, long nowNanos) {
+    if (request.isRepeated()
+        && error != null
+        && !REPETITION_ERROR_CODES.contains(error.getCode())) {
+      error =
+          CurrantException.createForCode(
+              ErrorCode.UNKNOWN, ErrorDetails.FAILED_REPETITION_PREFIX + error.getMessage());
+    }
+
     if (!request.isRead()
         && (error instanceof CurrantException.UnknownOutcomeException
             || request.hasUnknownRows())) {
@@ -471,6 +487,9 @@ public final class ShardDispatcher
       SlotRoutes routes = Objects.requireNonNull(request.routes);
       long afterClock = shard.writeFence.getAfterClock();
       request.visitWrittenSlots(slot -> routes.recordAbandonedWrite(slot, afterClock));
+      if (!request.isCancelled() && router.tryRepeatUpdate(request, nowNanos)) {
+        return;
+      }
     }
     finishRequest(request, error);
   }
