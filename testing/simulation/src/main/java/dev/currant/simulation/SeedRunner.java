@@ -69,7 +69,8 @@ public final class SeedRunner {
     return seed % JAVA_CLIENT_SEED_INTERVAL == 1
         ? ServerSimulation.runScenario(
             JavaClientScenarioGenerator.generateScenario(seed), traceConsumer)
-        : ServerSimulation.Result.NONE;
+        : ServerSimulation.runUpdates(
+            JavaClientScenarioGenerator.generateScenario(seed).servers, traceConsumer);
   }
 
   private static SimulationResult runReplicaScenarios(

@@ -17,6 +17,7 @@ import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerMachine;
 import dev.currant.simulation.server.ServerWorkload;
+import dev.currant.simulation.update.ServerUpdateWorkload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -40,9 +41,7 @@ public final class ServerSimulation {
    * @param violations empty if every check passed; each starts with the name of its check
    */
   public record Result(
-      List<String> violations, long traceHash, long simulatedNanos, long requestCount) {
-    static final Result NONE = new Result(List.of(), 0, 0, 0);
-  }
+      List<String> violations, long traceHash, long simulatedNanos, long requestCount) {}
 
   private final ServerScenario scenario;
   private final EventQueue events = new EventQueue();
@@ -90,6 +89,12 @@ public final class ServerSimulation {
             (cluster, faults) -> new JavaClientWorkload(cluster, scenario, faults),
             traceConsumer)
         .runAndCheck();
+  }
+
+  /** As above, with atomic updates from both kinds of client. */
+  public static Result runUpdates(
+      ServerScenario scenario, @Nullable Consumer<String> traceConsumer) {
+    return new ServerSimulation(scenario, ServerUpdateWorkload::new, traceConsumer).runAndCheck();
   }
 
   /** Runs {@code scenario} with the clients that {@code workloadFactory} creates. */

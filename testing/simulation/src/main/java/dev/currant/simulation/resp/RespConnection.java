@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** A client's connection. It matches replies to commands, and never repeats a command. */
-final class RespConnection {
+public final class RespConnection {
   private final TcpSocket socket;
   private final StringBuilder unflushedText = new StringBuilder();
   private final ArrayDeque<ByteBuffer> unsentData = new ArrayDeque<>();
@@ -26,13 +26,13 @@ final class RespConnection {
   private boolean halfClosing;
   private boolean closed;
 
-  RespConnection(TcpSocket socket) {
+  public RespConnection(TcpSocket socket) {
     this.socket = socket;
     socket.setListener(this::handleEvent);
   }
 
   /** {@code callback} runs once, with {@link RespValue#CLOSED} if the connection ends first. */
-  void addCommand(List<String> arguments, boolean tagged, Consumer<RespValue> callback) {
+  public void addCommand(List<String> arguments, boolean tagged, Consumer<RespValue> callback) {
     unflushedText.append('*').append(arguments.size() + (tagged ? 2 : 0)).append("\r\n");
     if (tagged) {
       String tag = "tag" + ++tagCount;
@@ -46,7 +46,7 @@ final class RespConnection {
   }
 
   /** Sends the added commands with one write, as far as the window allows. */
-  void flushCommands() {
+  public void flushCommands() {
     flushedByteCount += unflushedText.length();
     unsentData.add(ByteBuffer.wrap(unflushedText.toString().getBytes(ISO_8859_1)));
     unflushedText.setLength(0);
@@ -59,7 +59,7 @@ final class RespConnection {
     sendData();
   }
 
-  void closeConnection() {
+  public void closeConnection() {
     closed = true;
     socket.close();
     List<Consumer<RespValue>> callbacks = new ArrayList<>(untaggedCallbacks);
@@ -69,7 +69,7 @@ final class RespConnection {
     callbacks.forEach(callback -> callback.accept(RespValue.CLOSED));
   }
 
-  boolean acceptsCommands() {
+  public boolean acceptsCommands() {
     return !closed && !halfClosing;
   }
 
@@ -77,7 +77,7 @@ final class RespConnection {
     return !untaggedCallbacks.isEmpty();
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return untaggedCallbacks.isEmpty() && callbacksByTag.isEmpty();
   }
 

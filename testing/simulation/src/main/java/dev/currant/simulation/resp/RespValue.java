@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the first byte on the wire
  * @param text one character per byte; null for nil and for an array
  */
-record RespValue(char type, @Nullable String text, List<RespValue> elements) {
+public record RespValue(char type, @Nullable String text, List<RespValue> elements) {
   /** Stands for the reply to a command whose connection has ended. */
   static final RespValue CLOSED = new RespValue('-', "CLOSED by either side", List.of());
 
@@ -66,7 +66,7 @@ record RespValue(char type, @Nullable String text, List<RespValue> elements) {
     return new RespValue('*', null, elements);
   }
 
-  boolean isError() {
+  public boolean isError() {
     return type == '-';
   }
 
@@ -75,7 +75,7 @@ record RespValue(char type, @Nullable String text, List<RespValue> elements) {
     return isError() ? getText().substring(0, getText().indexOf(' ')) : "";
   }
 
-  String getText() {
+  public String getText() {
     if (text == null) {
       throw new Violation("PROTOCOL", "expected a string or a number, but got " + this);
     }
@@ -86,11 +86,11 @@ record RespValue(char type, @Nullable String text, List<RespValue> elements) {
     return Long.parseLong(getText());
   }
 
-  long parseVersion() {
+  public long parseVersion() {
     return HexFormat.fromHexDigitsToLong(getText());
   }
 
-  RespValue getElement(int index) {
+  public RespValue getElement(int index) {
     return elements.get(index);
   }
 

@@ -1,0 +1,2 @@
+/** Atomic updates through the real servers and the real Java client. */
+package dev.currant.simulation.update;
