@@ -67,6 +67,10 @@ public final class Cluster {
       shards.add(new Shard(this, index, context, scenario, network));
       nodes.addAll(shards.getLast().getNodes());
     }
+    if (scenario.finalizationNanos != Long.MAX_VALUE) {
+      shards.forEach(
+          shard -> context.events().scheduleAt(scenario.finalizationNanos, shard::finalizeUpgrade));
+    }
     scheduleNextMove();
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.simulation.node;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -8,6 +9,7 @@ import dev.currant.simulation.storage.Disk;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +50,15 @@ public final class Shard {
       node.replaceDisk(new Disk(scenario.keyCount));
       node.getDisk().joinNewShard(identity);
     }
+  }
+
+  /** Raises one running voter, as an interrupted command does. The others learn from packets. */
+  void finalizeUpgrade() {
+    getVoters().stream()
+        .map(Node::getProcess)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(process -> process.getFeatureLevel().acceptLevel(FeatureLevel.NEWEST));
   }
 
   /** Returns how many voters got an empty or old disk and have not caught up since. */

@@ -26,6 +26,7 @@ public final class Scenario {
   /** The one-way delay between a client and the node of its own region. */
   private static final long LOCAL_DELAY_NANOS = 50 * MICROSECOND;
 
+  private static final double UPGRADE_PROBABILITY = 0.15;
   private static final long SHARD_FINGERPRINT = 0x43757272616e74L;
 
   /** Seeds the choices within the run: delays, losses, arrivals and scheduling. */
@@ -37,6 +38,11 @@ public final class Scenario {
 
   /** The level of the first disks. An empty one adopts that of its peers. */
   public int initialFeatureLevel = FeatureLevel.NEWEST;
+
+  /**
+   * With an earlier initial level: when one running voter of each shard is raised to the newest.
+   */
+  public long finalizationNanos = Long.MAX_VALUE;
 
   public AckHold ackHold = AckHold.ALWAYS;
   public ReadFanOut readFanOut = ReadFanOut.LAZY;
@@ -161,6 +167,14 @@ public final class Scenario {
     }
   }
 
+  /** Starts some runs at the previous feature level, and finalizes during their traffic. */
+  void drawUpgrade(RandomChoices choices) {
+    if (choices.drawBoolean(UPGRADE_PROBABILITY)) {
+      initialFeatureLevel = FeatureLevel.NEWEST - 1;
+      finalizationNanos = choices.drawLong(0, Math.max(getTrafficEndNanos(), getFaultsEndNanos()));
+    }
+  }
+
   /** Sets symmetric links from round trips in the order 0-1, 0-2, 1-2, 0-3, 1-3, 2-3, 0-4, ... */
   public void setRoundTripsMillis(double... roundTripsMillis) {
     int pairIndex = 0;
@@ -279,6 +293,10 @@ public final class Scenario {
             .formatted(
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
     lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond + ", " + updateTraffic);
+
+    if (finalizationNanos != Long.MAX_VALUE) {
+      lines.add("finalizationNanos=" + finalizationNanos);
+    }
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));

@@ -134,6 +134,7 @@ public final class ScenarioGenerator {
               generator.choices.drawOneOf(0, 0.05, 0.2, 0.5));
     }
     generator.scenario.stepsWallClockAfterSuspends = generator.choices.drawBoolean(0.5);
+    generator.scenario.drawUpgrade(generator.choices);
     return generator.scenario;
   }
 

@@ -64,6 +64,7 @@ public final class ServerScenarioGenerator {
     if (generator.drawsMoves()) {
       generator.drawMoves();
     }
+    generator.replicas.drawUpgrade(generator.choices);
     return generator.scenario;
   }
 
