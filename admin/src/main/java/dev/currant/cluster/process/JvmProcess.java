@@ -35,6 +35,17 @@ public record JvmProcess(long pid, Path logFile) {
   public static JvmProcess spawnJvm(
       Class<?> mainClass, List<String> jvmOptions, List<String> arguments, Path logFile)
       throws IOException {
+    return spawnJvm(getAbsoluteClassPath(), mainClass, jvmOptions, arguments, logFile);
+  }
+
+  /** As above, with the class of that name in {@code classPath}. */
+  public static JvmProcess spawnJvm(
+      String classPath,
+      Class<?> mainClass,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Path logFile)
+      throws IOException {
     // A session of its own shields the JVM from signals to the caller's terminal or process group.
     boolean hasSetsid = Files.isExecutable(Path.of("/usr/bin/setsid"));
     List<String> command = new ArrayList<>();
@@ -42,7 +53,7 @@ public record JvmProcess(long pid, Path logFile) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(createMarker(logFile));
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass.getName()));
+    command.addAll(List.of("-cp", classPath, mainClass.getName()));
     command.addAll(arguments);
     Process process =
         new ProcessBuilder(command)
@@ -175,7 +186,7 @@ public record JvmProcess(long pid, Path logFile) {
     return "-Dcurrant.process=" + UUID.nameUUIDFromBytes(identity);
   }
 
-  private static String getAbsoluteClassPath() {
+  public static String getAbsoluteClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())

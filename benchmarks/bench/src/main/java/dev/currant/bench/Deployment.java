@@ -54,6 +54,10 @@ public final class Deployment implements AutoCloseable {
     FaultSchedule.validateEnvironment(scenario);
     Deployment deployment = new Deployment(keptDirectory);
     try {
+      if (scenario.faults().stream().anyMatch(Fault.Upgrade.class::isInstance)) {
+        LocalCluster.selectRelease(
+            deployment.directory, FaultSchedule.getPreviousLibraryDirectory());
+      }
       LocalCluster cluster = LocalCluster.startCluster(deployment.directory, scenario.cluster());
       deployment.localCluster = cluster;
       for (LocalNode node : cluster.getReadReplicas()) {

@@ -39,6 +39,11 @@ record ClusterDirectory(Path root) {
     return TopologyFile.readTopology(getTopologyFile());
   }
 
+  /** If this link exists, nodes start from the jars of its target. */
+  Path getLibraryLink() {
+    return root.resolve("node-lib");
+  }
+
   Path getSecretFile() {
     return root.resolve(SecretFiles.CLUSTER_SECRET_FILE_NAME);
   }

@@ -6,6 +6,8 @@ import dev.currant.cluster.process.JvmOptions;
 import dev.currant.cluster.process.JvmProcess;
 import dev.currant.cluster.process.MachineResources;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -52,8 +54,12 @@ record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
   ClusterProcesses spawnNode(String nodeId) throws IOException {
     MachineResources machine = MachineResources.detectResources();
     int nodeCount = state.listAllNodes().size();
+    Path libraryLink = directory.getLibraryLink();
     JvmProcess process =
         JvmProcess.spawnJvm(
+            Files.exists(libraryLink)
+                ? libraryLink.toRealPath() + "/*"
+                : JvmProcess.getAbsoluteClassPath(),
             NodeMain.class,
             JvmOptions.createNodeOptions(
                 machine.computeNodeShare(nodeCount), machine.isOversubscribed(nodeCount)),

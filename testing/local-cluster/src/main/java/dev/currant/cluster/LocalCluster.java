@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Controls a cluster of node processes and the link emulator on loopback. All state is in the
@@ -98,6 +99,22 @@ public final class LocalCluster {
     return new UpgradeFinalizer(
         TopologyFile.readTopology(directory.getTopologyFile()),
         directory.readCredentials(getNodes().getFirst().id()));
+  }
+
+  /**
+   * Makes the nodes that start from now on run the jars in {@code libraryDirectory}; null selects
+   * the caller's.
+   */
+  public static void selectRelease(Path root, @Nullable Path libraryDirectory) throws IOException {
+    Path link = new ClusterDirectory(Files.createDirectories(root)).getLibraryLink();
+    Files.deleteIfExists(link);
+    if (libraryDirectory != null) {
+      Files.createSymbolicLink(link, libraryDirectory.toRealPath());
+    }
+  }
+
+  public Path getDirectory() {
+    return directory.root();
   }
 
   public static boolean containsCluster(Path root) {

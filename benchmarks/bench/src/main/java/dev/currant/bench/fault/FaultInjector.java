@@ -7,6 +7,7 @@ import dev.currant.bench.scenario.Scenario;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.reshard.ReshardTarget;
+import dev.currant.cluster.upgrade.UpgradeFinalizer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults, undoes them and records their periods. Thread-safe. Faults of one node or link
@@ -112,6 +114,19 @@ final class FaultInjector {
     cluster.restoreLink(first, second);
     endPeriod(period);
     linkLock.release();
+  }
+
+  void selectRelease(@Nullable Path libraryDirectory) throws IOException {
+    LocalCluster.selectRelease(cluster.getDirectory(), libraryDirectory);
+  }
+
+  /** Has no period, so the ordinary limits apply. */
+  void finalizeUpgrade() throws IOException, InterruptedException {
+    UpgradeFinalizer.Result result = cluster.createUpgradeFinalizer().finalizeUpgrade();
+    if (result.previousLevel() == result.level()) {
+      throw new IOException("PREVIOUS_RELEASE_LIB has the feature level of this release");
+    }
+    Timeline.sleepSeconds(SETTLE_SECONDS);
   }
 
   void runReshard(Fault.Reshard reshard, Consumer<String> announcer)

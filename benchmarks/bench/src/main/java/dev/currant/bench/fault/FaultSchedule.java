@@ -11,6 +11,7 @@ import dev.currant.cluster.link.LinkSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +68,16 @@ public final class FaultSchedule {
     }
   }
 
+  /** Returns the jars of the release on which a rolling upgrade starts. */
+  public static Path getPreviousLibraryDirectory() {
+    String directory = System.getenv("PREVIOUS_RELEASE_LIB");
+    if (directory == null) {
+      throw new IllegalArgumentException(
+          "a fault of kind 'rolling_upgrade' needs the variable PREVIOUS_RELEASE_LIB, with the lib directory of the previous release's archive");
+    }
+    return Path.of(directory);
+  }
+
   /** Returns a live view of the periods so far. */
   public List<FaultPeriod> getPeriods() {
     return Collections.unmodifiableList(periods);
@@ -96,6 +107,15 @@ public final class FaultSchedule {
           getInjector().runNodeFault(step, random);
           Timeline.sleepSeconds(sequence.gapSeconds());
         }
+      }
+      case Fault.Upgrade upgrade -> {
+        for (Path libraryDirectory : Arrays.asList(null, getPreviousLibraryDirectory(), null)) {
+          announcer.accept(libraryDirectory == null ? "upgrade" : "return to the previous release");
+          getInjector().selectRelease(libraryDirectory);
+          runFault(upgrade.restarts(), timeline, random);
+        }
+        announcer.accept("finalize the upgrade");
+        getInjector().finalizeUpgrade();
       }
       case Fault.Reshard reshard -> getInjector().runReshard(reshard, announcer);
       case Fault.OfLink link -> getInjector().runLinkFault(link);

@@ -28,6 +28,7 @@ public sealed interface Fault {
     /** A {@link #PAUSE} of 50 to 200 ms in every second. */
     REPEATED_PAUSE,
     ROLLING_RESTART,
+    ROLLING_UPGRADE,
     SEQUENCE,
     LINK,
     CUT,
@@ -58,6 +59,11 @@ public sealed interface Fault {
 
   /** Runs each of {@code steps} {@code gapSeconds} after the period of the previous one. */
   record Sequence(double startSeconds, double gapSeconds, List<OfNode> steps) implements Fault {}
+
+  /**
+   * Runs {@code restarts} onto this release, the previous one and this one again, and finalizes.
+   */
+  record Upgrade(double startSeconds, Sequence restarts) implements Fault {}
 
   /** Changes to each of {@code shardCounts} in turn. It has no period, so it relaxes no limit. */
   record Reshard(double startSeconds, double gapSeconds, List<Integer> shardCounts)

@@ -30,7 +30,8 @@ final class FaultParser {
     double start = ScenarioParser.parseStartSeconds(fields, 0, base);
     double defaultDuration =
         switch (kind) {
-          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, SEQUENCE, RESHARD -> 0;
+          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, ROLLING_UPGRADE, SEQUENCE, RESHARD ->
+              0;
           case PAUSE, SLOW_DISK, STARVE, REPEATED_PAUSE, LINK, CUT, RANDOM, DECLARED ->
               base.durationSeconds() - start;
         };
@@ -43,14 +44,8 @@ final class FaultParser {
           case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK, STARVE, REPEATED_PAUSE ->
               parseNodeFault(
                   fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
-          case ROLLING_RESTART ->
-              new Fault.Sequence(
-                  start,
-                  parseGapSeconds(fields),
-                  base.listNodePositions().stream()
-                      .map(
-                          node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
-                      .toList());
+          case ROLLING_RESTART -> parseRestarts(fields, start, duration);
+          case ROLLING_UPGRADE -> new Fault.Upgrade(start, parseRestarts(fields, start, duration));
           case SEQUENCE -> new Fault.Sequence(start, parseGapSeconds(fields), parseSteps(fields));
           case RESHARD ->
               new Fault.Reshard(start, parseGapSeconds(fields), parseShardCounts(fields));
@@ -83,6 +78,15 @@ final class FaultParser {
       throw fields.createError("kind", "needs a write_quorum of at least 2");
     }
     return fault;
+  }
+
+  private Fault.Sequence parseRestarts(Fields fields, double start, double duration) {
+    return new Fault.Sequence(
+        start,
+        parseGapSeconds(fields),
+        base.listNodePositions().stream()
+            .map(node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
+            .toList());
   }
 
   private static double parseGapSeconds(Fields fields) {
