@@ -52,7 +52,7 @@ class EarlierReleaseEndToEndTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
+  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52", "e624171c"})
   void dataTokenAndCursorsWorkWithoutInit(String commit) throws IOException {
     extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
@@ -70,7 +70,13 @@ class EarlierReleaseEndToEndTest {
         checkChangeCursor(cluster);
       }
       assertThat(cluster.attachCluster().getStatus())
-          .allMatch(status -> status.info().get("generation").startsWith("0000000000000001-"));
+          .allMatch(status -> status.info().get("feature_level").equals("1"))
+          // From 0.2.0 on, a shard draws its identity.
+          .allMatch(
+              status ->
+                  status.info().get("generation").startsWith("0000000000000001-")
+                      != commit.equals("e624171c"));
+      assertThat(cluster.runCommand("finalize-upgrade").assertSuccess()).contains("now use");
 
       cluster.runCommand("reshard", "--shards=1").assertSuccess();
       checkRows(cluster);
@@ -101,7 +107,7 @@ class EarlierReleaseEndToEndTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
+  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52", "e624171c"})
   void backupRestores(String commit) throws IOException {
     extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("new"))) {
