@@ -201,8 +201,11 @@ class Cluster:
     async def drain_node(self, node_id: str) -> None:
         pid = self._read_nodes()[node_id]["pid"]
         self._down_since_ns.setdefault(node_id, time.monotonic_ns() + DRAIN_DELAY_NS)
+        start_ns = time.monotonic_ns()
         os.kill(pid, signal.SIGTERM)
         await wait_for_exit([pid])
+        if self._read_state().get("read_replicas"):
+            self.timeline.redirections.append(Interval(node_id, start_ns, time.monotonic_ns()))
 
     async def restart_nodes(self, *node_ids: str) -> None:
         """Spawns the nodes, and returns when all of them serve."""
