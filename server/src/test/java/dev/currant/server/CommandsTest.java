@@ -94,6 +94,28 @@ final class CommandsTest {
   }
 
   @Test
+  void memoryUsageIsTheSizeOfALocalOrForwardedValue() throws IOException {
+    for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+      String key = cluster.findKey("usage", shardIndex);
+      assertThat(client.runCommand("MEMORY", "USAGE", key)).isNull();
+      client.runCommand("SET", key, "12345");
+      assertThat(client.runCommand("MEMORY", "USAGE", key)).isEqualTo(5L);
+      assertThat(client.runCommand("memory", "usage", key, "samples", "0")).isEqualTo(5L);
+    }
+    assertThat(client.getText("MEMORY", "STATS")).contains("only USAGE key");
+  }
+
+  @Test
+  void timeAndRoleReplyAsInRedis() throws IOException {
+    long startSeconds = System.currentTimeMillis() / 1000;
+    List<?> time = client.getList("TIME");
+    assertThat(Long.parseLong((String) time.get(0)))
+        .isBetween(startSeconds, System.currentTimeMillis() / 1000);
+    assertThat(Long.parseLong((String) time.get(1))).isBetween(0L, 999_999L);
+    assertThat(client.getList("ROLE")).containsExactly("master", 0L, List.of());
+  }
+
+  @Test
   void forwardedCountsSpanMorePagesThanAreSentAtOnce() throws IOException {
     String prefix = " {" + cluster.findKey("counted", 1) + "}";
     StringBuilder keys = new StringBuilder();

@@ -241,6 +241,8 @@ public final class CommandExecutor {
         nodeCommands.executeHealth(session, settings.tagged);
       }
       case CONFIG -> nodeCommands.executeConfig();
+      case TIME -> nodeCommands.executeTime();
+      case ROLE -> nodeCommands.executeRole();
       case FEATURELEVEL -> FeatureLevelCommand.executeCommand(arguments, services, writer);
       case CLUSTER -> {
         return clusterCommands.executeCluster(session);

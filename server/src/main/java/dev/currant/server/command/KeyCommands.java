@@ -87,6 +87,11 @@ final class KeyCommands {
       case MGET -> format = ReadFormat.MGET;
       case EXISTS -> format = ReadFormat.EXISTS;
       case STRLEN -> format = ReadFormat.STRLEN;
+      case MEMORY -> {
+        checkMemoryArguments();
+        format = ReadFormat.MEMORY_USAGE;
+        endIndex = firstIndex + 1;
+      }
       case TYPE -> format = ReadFormat.TYPE;
       case TTL, PTTL, HGET, HMGET, HGETALL, HEXISTS, HLEN, HKEYS, HVALS -> {
         format = ReadFormat.valueOf(type.name());
@@ -144,6 +149,17 @@ final class KeyCommands {
       return null;
     }
     return reads.readKeys(session, format, firstIndex, endIndex);
+  }
+
+  /** The size is exact, so {@code SAMPLES} has no effect. */
+  private void checkMemoryArguments() {
+    boolean hasSamples = arguments.getCount() == 5 && arguments.matchesName(3, "SAMPLES");
+    if (!arguments.matchesName(1, "USAGE") || (arguments.getCount() != 3 && !hasSamples)) {
+      throw UnsupportedCommands.createSubcommandError(arguments, "only USAGE key [SAMPLES count]");
+    }
+    if (hasSamples) {
+      arguments.parseInteger(4, "SAMPLES", 0, Long.MAX_VALUE);
+    }
   }
 
   /** The client would repeat a read from the middle of a pipeline after the commands behind it. */

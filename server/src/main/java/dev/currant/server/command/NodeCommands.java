@@ -101,6 +101,21 @@ final class NodeCommands {
             .formatText());
   }
 
+  void executeTime() {
+    long wallMicros = services.clock().getWallNanos() / 1000;
+    writer.writeArrayHeader(2);
+    writer.writeBulk(Long.toString(wallMicros / 1_000_000));
+    writer.writeBulk(Long.toString(wallMicros % 1_000_000));
+  }
+
+  /** Every node accepts writes, so each replies as a Redis master without replicas. */
+  void executeRole() {
+    writer.writeArrayHeader(3);
+    writer.writeBulk("master");
+    writer.writeInteger(0);
+    writer.writeArrayHeader(0);
+  }
+
   void executeConfig() {
     if (!arguments.getText(1).equalsIgnoreCase("GET") || arguments.getCount() < 3) {
       throw UnsupportedCommands.createSubcommandError(

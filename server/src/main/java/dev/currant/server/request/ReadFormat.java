@@ -10,6 +10,7 @@ public enum ReadFormat {
   MGET,
   EXISTS,
   STRLEN,
+  MEMORY_USAGE,
   TYPE,
   TTL,
   PTTL,
@@ -36,7 +37,12 @@ public enum ReadFormat {
 
   /** Returns false if the reply needs at most the lengths of the values. */
   public boolean hasValues() {
-    return this != EXISTS && this != STRLEN && this != TYPE && this != TTL && this != PTTL;
+    return this != EXISTS
+        && this != STRLEN
+        && this != MEMORY_USAGE
+        && this != TYPE
+        && this != TTL
+        && this != PTTL;
   }
 
   /** Returns whether an item shows a string's value as it is stored. */
@@ -49,7 +55,7 @@ public enum ReadFormat {
     return switch (this) {
       case GET, STRLEN -> !isHash;
       case HGET, HMGET, HGETALL, HEXISTS, HLEN, HKEYS, HVALS -> isHash;
-      case MGET, EXISTS, TYPE, TTL, PTTL, CGET, CMGET -> true;
+      case MGET, EXISTS, MEMORY_USAGE, TYPE, TTL, PTTL, CGET, CMGET -> true;
     };
   }
 

@@ -70,6 +70,13 @@ public final class ReadQuery {
     format.writeItemHeader(writer);
     switch (format) {
       case EXISTS -> {}
+      case MEMORY_USAGE -> {
+        if (exists) {
+          writer.writeInteger(length);
+        } else {
+          writer.writeNull();
+        }
+      }
       case STRLEN -> writer.writeInteger(Math.max(0, length));
       case TYPE -> writer.writeStatus(!exists ? "none" : isHash ? "hash" : "string");
       case TTL, PTTL -> writer.writeInteger(exists ? computeTtl(deadlineMillis) : MISSING_KEY_TTL);
