@@ -33,3 +33,19 @@ The command refuses while any member is down. Finalizing without it would be saf
 
 - The level was checked after the whole header was decoded. A later release that changes the header would have made 0.2.0 log "malformed packet" instead of exiting with the reason. Only the first byte and the fingerprint are read before the check now.
 - A level that a node heard once, in a topology exchange, was stored but not used until it was heard again. The node now remembers the highest level heard, and uses the lower of that and the stored one.
+- The warm-up's temporary nodes logged "earlier releases now refuse this data directory" at every start, which read as if the upgrade were final. The message now names the directory.
+
+## Checks
+
+Each ran once, with all six nodes and the load on 4 cores of a busy machine.
+
+| check | result |
+| --- | --- |
+| `bench scenarios/rolling-upgrade.yaml --keys 20000 --reads-per-s 5000 --writes-per-s 200 --warm-up-s 8 --set warm_up=false --set cache_size_mb=64 --seed 1`, from 0.2.0 | 18 restarts and the finalization. All promises held over 1.3 million reads, and no read failed during a restart. **It missed three limits:** the worst window's p99 was 121 ms during restarts and 12.2 ms between them, against 10 ms, and 3.2% of the warm-up's requests failed. |
+| Four phases of the promise check's `upgrade-mixed`, between two builds that differed only in their level | 2.4 million reads. Every promise held, and availability was at least 99.91%. Coverage failed, since the phase that pauses nodes was left out. |
+| The promise check's `upgrade-rolling`, with `warm_up=false` | **No result.** The cluster was overloaded before the first restart, and the third node was not ready within 60 s. The run did show that the check rejected a stopping node's documented `MOVED`. |
+
+The nodes started without their warm-up, and builds ran on the same cores. That is the likely cause of the latency, but no run with enough cores has confirmed it.
+The phases that kill each node during its step have not run.
+
+`PreviousReleaseEndToEndTest` first failed because `finalize-upgrade` succeeded: the launcher ignored the selected jars, so all nodes ran one release. Its expected refusal is what proves that the cluster is mixed.
