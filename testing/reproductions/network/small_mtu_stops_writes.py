@@ -1,6 +1,6 @@
 """Bug 510: a hop that drops large datagrams stops the writes of a node that reports ready.
 
-The router clamps TCP's MSS and silently drops datagrams above MTU (default 1400), as a VPN gateway can.
+The router clamps TCP's MSS and silently drops datagrams above MTU (default 1200), as a VPN gateway can.
 Expected: writes succeed. --control has the same MTU, with ICMP errors and fragments.
 """
 import os
@@ -8,7 +8,7 @@ import time
 
 from deployment import Deployment, Writer, apply_rules, run_script, run_shell
 
-MTU = int(os.environ.get("MTU", 1400))
+MTU = int(os.environ.get("MTU", 1200))
 
 
 def detect_fault(base_port, directory, is_control):
@@ -29,7 +29,11 @@ def detect_fault(base_port, directory, is_control):
             print(f"SET of {value_bytes} bytes:", deployment.execute_command("a0", "SET", "large", "x" * value_bytes))
         rows = [part for index in range(100) for part in (index, "x" * (100 + index))]
         print("MSET of 100 rows:", deployment.execute_command("a0", "MSET", *rows))
-        time.sleep(15)
+        long_key = "k" * 1024
+        deployment.execute_command("a0", "SET", long_key, "value")
+        quorum_reply = deployment.execute_command("c0", "CGET", long_key, "QUORUM")
+        print("quorum read of the longest key:", quorum_reply)
+        time.sleep(6)
         if not is_control:
             dropped_count = int(run_shell("nft list chain ip gateway prerouting").split("packets")[1].split()[0])
             print(f"dropped_count={dropped_count}")
@@ -41,7 +45,7 @@ def detect_fault(base_port, directory, is_control):
                             for command in (["HEALTH"], ["PING"], ["SET", node_id, "1"], ["GET", "small:1"])])
         print("GET of c0's write:", [deployment.execute_command(node_id, "GET", "c0") for node_id in deployment.node_ids])
         print("last log line of a0:", deployment.read_log("a0").splitlines()[-1])
-        return small_writer.longest_gap_seconds > 5
+        return small_writer.longest_gap_seconds > 5 or quorum_reply[0] != "value"
 
 
 run_script(detect_fault)

@@ -16,6 +16,7 @@ import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.OutcomeRecord;
+import dev.currant.core.wire.PacketFragments;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
@@ -44,6 +45,7 @@ final class PacketReceiver {
   private final LocalReplica local;
   private final Runnable stopAction;
   private final PacketHeader header;
+  private final PacketFragments fragments = new PacketFragments();
   private long nextWarningNanos = Times.DISTANT_PAST;
 
   PacketReceiver(ReplicaParts parts, Runnable stopAction) {
@@ -54,7 +56,11 @@ final class PacketReceiver {
   }
 
   /** An exception from applying a well-formed packet is a bug, and so reaches the caller. */
-  void receivePacket(ByteBuffer buffer, long nowNanos) {
+  void receivePacket(ByteBuffer datagram, long nowNanos) {
+    ByteBuffer buffer = fragments.reassemblePacket(datagram);
+    if (buffer == null) {
+      return;
+    }
     List<PacketSection> sections = decodePacket(buffer, nowNanos);
     if (sections != null && mergeIncarnations()) {
       Peer peer = parts.peers.getPeer(header.senderIndex);

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writers in closed loop, on a shard whose round trips take 40 ms. */
 class WriteOverloadTest {
   /** Limits the shard to about 40,000 small writes per second. */
-  private static final int PACKETS_PER_MILLI = 8;
+  private static final int PACKETS_PER_MILLI = 10;
 
   private static final int SATURATING_WINDOW_SIZE = 8_000;
 

@@ -2,7 +2,7 @@ package dev.currant.protocol;
 
 /** Size limits of the public interface. Input past a limit gets an {@code ERR} reply. */
 public final class Limits {
-  /** A key must fit in one peer datagram together with the packet header. */
+  /** A key must fit in one peer packet together with its header. */
   public static final int MAX_KEY_BYTES = 1024;
 
   public static final int MAX_VALUE_BYTES = 1 << 20;

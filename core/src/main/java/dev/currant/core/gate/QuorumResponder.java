@@ -21,8 +21,7 @@ import dev.currant.protocol.Slots;
  */
 public final class QuorumResponder {
   private static final int REPLY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int MAX_RECORD_BYTES =
-      PacketWriter.MAX_SHARED_SECTION_BYTES - REPLY_HEADER_BYTES;
+  private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SECTION_BYTES - REPLY_HEADER_BYTES;
 
   private final LocalReplica local;
   private final PeerSet peers;

@@ -1,7 +1,9 @@
 package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.PeerTransport;
 import dev.currant.core.time.PeerClock;
+import dev.currant.core.wire.PacketFragments;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import java.nio.ByteBuffer;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
  */
 final class PacketFramer {
   private final LocalReplica local;
+  private final PeerTransport transport;
   private final PeerClock clock;
   private final long peerIncarnation;
   private final PacketHeader header;
@@ -18,6 +21,9 @@ final class PacketFramer {
   /** {@code peerIncarnation} is {@link Peer#readReplicaIncarnation}. */
   PacketFramer(LocalReplica local, PeerClock clock, long peerIncarnation) {
     this.local = local;
+    this.transport =
+        PacketFragments.wrapTransport(
+            local.environment.transport(), local.environment.featureLevel());
     this.clock = clock;
     this.peerIncarnation = peerIncarnation;
     this.header = new PacketHeader(local.config.replicaCount());
@@ -30,7 +36,7 @@ final class PacketFramer {
   /** The feature level can rise between a packet's header and its last section. */
   private void sendPacket(int peerIndex, byte[] packet, int length) {
     PacketHeader.writeFeatureLevel(packet, local.environment.featureLevel().getLevel());
-    local.environment.transport().sendPacket(peerIndex, packet, length);
+    transport.sendPacket(peerIndex, packet, length);
   }
 
   private void writeHeader(ByteBuffer buffer) {

@@ -2,7 +2,9 @@ package dev.currant.core.spi;
 
 /** Sends datagrams to the other replicas of the shard. It may lose, repeat and reorder them. */
 public interface PeerTransport {
-  /** Leaves room for encryption and IP headers under a 1,400-byte datagram. */
+  /**
+   * The largest packet. From feature level 2, one that exceeds a small MTU is sent in fragments.
+   */
   int MAX_PACKET_BYTES = 1340;
 
   /** Called on the replica thread. Must not block or retain {@code packet}. */

@@ -22,7 +22,7 @@ public final class StreamSender {
 
   private static final int SEGMENT_HEADER_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
   private static final int SEGMENT_BYTES =
-      PacketWriter.MAX_SECTION_BYTES - SEGMENT_HEADER_BYTES - SegmentParity.TRAILER_BYTES;
+      PacketWriter.MAX_SEGMENT_SECTION_BYTES - SEGMENT_HEADER_BYTES - SegmentParity.TRAILER_BYTES;
   private static final int SEGMENT_OVERHEAD_BYTES = 64;
   private static final int MAX_RETRANSMISSION_SCAN = 4_096;
   private static final long REORDERING_NANOS = Times.MILLISECOND;

@@ -6,13 +6,23 @@ import java.nio.ByteBuffer;
 
 /** Packs sections into the packets for one peer. Owned by the replica thread. */
 public final class PacketWriter {
-  /** The largest section that fits behind the header at any replica count. */
-  public static final int MAX_SECTION_BYTES = PeerTransport.MAX_PACKET_BYTES - 92;
+  /** A section code and the header at any replica count, without the purge state. */
+  private static final int OVERHEAD_BYTES = 92;
+
+  /** The largest section of a stream segment, which is never fragmented. */
+  public static final int MAX_SEGMENT_SECTION_BYTES =
+      PacketFragments.MAX_UNFRAGMENTED_BYTES - OVERHEAD_BYTES;
+
+  /** The largest section of any other type. */
+  public static final int MAX_SECTION_BYTES =
+      PeerTransport.MAX_PACKET_BYTES - OVERHEAD_BYTES - PurgeState.ENCODED_BYTES;
 
   /**
-   * The header before a larger section may omit the purge state, so no other section follows it.
+   * No other section follows a larger one. If it is a segment, the header may omit the purge state.
+   * Otherwise the packet may be fragmented.
    */
-  public static final int MAX_SHARED_SECTION_BYTES = MAX_SECTION_BYTES - PurgeState.ENCODED_BYTES;
+  private static final int MAX_SHARED_SECTION_BYTES =
+      MAX_SEGMENT_SECTION_BYTES - PurgeState.ENCODED_BYTES;
 
   /** Writes the header of a new packet. */
   public interface HeaderWriter {
@@ -36,11 +46,13 @@ public final class PacketWriter {
       flushPacket();
     }
     if (buffer.position() == 0) {
-      headerWriter.writeHeader(buffer.limit(buffer.capacity() - bodyBytes - 1));
+      boolean isSegment = section == Section.SEGMENT || section == Section.SEGMENT_PARITY;
+      int maxBytes = isSegment ? PacketFragments.MAX_UNFRAGMENTED_BYTES : buffer.capacity();
+      headerWriter.writeHeader(buffer.limit(maxBytes - bodyBytes - 1));
       buffer.limit(
           bodyBytes > MAX_SHARED_SECTION_BYTES
               ? buffer.position() + 1 + bodyBytes
-              : buffer.capacity());
+              : PacketFragments.MAX_UNFRAGMENTED_BYTES);
     }
     return buffer.put(section.getCode());
   }
