@@ -51,6 +51,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    NameResolution.configureAddressCache();
     CommandLine commandLine = createCommandLine();
     int descriptor = DescriptorOutputStream.STANDARD_OUTPUT;
     if (descriptor != 1) {

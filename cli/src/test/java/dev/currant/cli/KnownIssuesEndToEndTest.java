@@ -30,19 +30,20 @@ final class KnownIssuesEndToEndTest {
 
   @ParameterizedTest(name = "bug {0}")
   @CsvSource({
-    "510,small_mtu_stops_writes.py,0",
-    "511,dns_outage_stops_forwarding.py,1",
-    "513,two_authorities_prevent_start.py,1"
+    "510,small_mtu_stops_writes.py",
+    "511,dns_outage_stops_forwarding.py",
+    "512,new_address_is_used_late.py",
+    "513,two_authorities_prevent_start.py",
+    "514,idle_connection_has_no_keepalive.py"
   })
-  void networkScriptHasItsExitCode(
-      int bugNumber, String script, int expectedExitCode, @TempDir Path directory)
+  void networkScriptOfAFixedBugPasses(int bugNumber, String script, @TempDir Path directory)
       throws Exception {
     List.of("unshare", "nsenter", "ip", "nft").forEach(ExternalProgram::requireProgram);
     Process probe =
         ExternalProgram.createBuilder("unshare", "--net", "--mount", "--map-root-user", "true")
             .start();
     Assumptions.assumeTrue(probe.waitFor() == 0, "network namespaces are not permitted");
-    runScript("network/" + script, directory.resolve("bug-" + bugNumber), expectedExitCode);
+    runScript("network/" + script, directory.resolve("bug-" + bugNumber), 0);
   }
 
   @ParameterizedTest

@@ -105,7 +105,7 @@ public final class ClientListener implements AutoCloseable {
           .setRecvByteBufAllocator(
               new FixedRecvByteBufAllocator(IoThread.READ_BYTES).maxMessagesPerRead(1));
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      Transport.enableKeepalive(channel);
       channel.config().setOption(ChannelOption.TCP_NODELAY, true);
       if (Transport.isEpoll()) {
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);

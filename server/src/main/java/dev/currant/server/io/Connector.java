@@ -21,6 +21,7 @@ public interface Connector {
           // The target drops this node's writes when the connection ends. A reset tells it at once,
           // also if this process is killed, whereas a FIN waits behind all unsent data.
           channel.config().setOption(ChannelOption.SO_LINGER, 0);
+          Transport.enableKeepalive(channel);
           return channel;
         }
       };

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -25,7 +26,19 @@ import java.util.function.UnaryOperator;
 
 /** Creates event loops and channels: epoll where it is available, otherwise NIO. */
 public final class Transport {
+  /** Both the idle time before the first keepalive probe, and the interval between probes. */
+  private static final int KEEPALIVE_SECONDS = 30;
+
   private Transport() {}
+
+  /** Keeps an idle connection in the tables of load balancers, and detects a dead remote host. */
+  static void enableKeepalive(Channel channel) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (isEpoll()) {
+      channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+    }
+  }
 
   public static boolean isEpoll() {
     return Epoll.isAvailable();

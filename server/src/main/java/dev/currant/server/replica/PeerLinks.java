@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * outlive its replicas. Owned by the supervisor's thread, except where noted.
  */
 final class PeerLinks {
-  private static final long RESOLVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RESOLVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Owned by the replica thread. */
   final PeerSocket socket;

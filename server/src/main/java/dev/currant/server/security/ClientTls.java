@@ -63,11 +63,11 @@ public final class ClientTls {
           "client TLS needs tls_key_file and exactly one of tls_ca_file and tls_certificate_file");
     }
     try {
-      TlsIdentity identity = TlsIdentity.readIdentity(certificateFile, keyFile);
       return new ClientTls(
           caFile == null
-              ? identity
-              : CertificateAuthority.issueIdentity(identity, listHosts(config)),
+              ? TlsIdentity.readIdentity(certificateFile, keyFile)
+              : CertificateAuthority.issueIdentity(
+                  TlsIdentity.readAuthority(caFile, keyFile), listHosts(config)),
           settings.getBoolean(Setting.TLS_REQUIRED));
     } catch (GeneralSecurityException exception) {
       throw new ConfigException(

@@ -15,6 +15,7 @@ import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -34,21 +35,62 @@ record TlsIdentity(PrivateKey key, List<X509Certificate> chain) {
   /** Throws {@link ConfigException} unless the files hold a chain and its key. */
   static TlsIdentity readIdentity(Path certificateFile, Path keyFile)
       throws IOException, GeneralSecurityException {
-    List<X509Certificate> chain = new ArrayList<>();
-    for (Object block : readPemBlocks(certificateFile)) {
-      if (block instanceof X509CertificateHolder holder) {
-        chain.add(new JcaX509CertificateConverter().getCertificate(holder));
-      }
-    }
-    if (chain.isEmpty()) {
-      throw new ConfigException(certificateFile + " contains no PEM certificate");
-    }
-    TlsIdentity identity = new TlsIdentity(readKey(keyFile), List.copyOf(chain));
+    TlsIdentity identity = new TlsIdentity(readKey(keyFile), readCertificates(certificateFile));
     if (!identity.isKeyMatching()) {
       throw new ConfigException(
           "%s is not the key of the first certificate in %s".formatted(keyFile, certificateFile));
     }
     return identity;
+  }
+
+  /**
+   * Selects the authority of {@code keyFile} from a bundle in any order, with its issuers. Throws
+   * {@link ConfigException} if no certificate has that key.
+   */
+  static TlsIdentity readAuthority(Path bundleFile, Path keyFile)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> bundle = readCertificates(bundleFile);
+    PrivateKey key = readKey(keyFile);
+    for (X509Certificate certificate : bundle) {
+      TlsIdentity identity = new TlsIdentity(key, buildChain(certificate, bundle));
+      if (identity.isKeyMatching()) {
+        return identity;
+      }
+    }
+    throw new ConfigException(
+        "%s is not the key of any certificate in %s".formatted(keyFile, bundleFile));
+  }
+
+  private static List<X509Certificate> buildChain(
+      X509Certificate first, List<X509Certificate> bundle) {
+    List<X509Certificate> chain = new ArrayList<>();
+    X509Certificate next = first;
+    while (next != null && !chain.contains(next)) {
+      chain.add(next);
+      X500Principal issuer = next.getIssuerX500Principal();
+      next =
+          issuer.equals(next.getSubjectX500Principal())
+              ? null
+              : bundle.stream()
+                  .filter(other -> other.getSubjectX500Principal().equals(issuer))
+                  .findFirst()
+                  .orElse(null);
+    }
+    return List.copyOf(chain);
+  }
+
+  private static List<X509Certificate> readCertificates(Path certificateFile)
+      throws GeneralSecurityException {
+    List<X509Certificate> certificates = new ArrayList<>();
+    for (Object block : readPemBlocks(certificateFile)) {
+      if (block instanceof X509CertificateHolder holder) {
+        certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
+      }
+    }
+    if (certificates.isEmpty()) {
+      throw new ConfigException(certificateFile + " contains no PEM certificate");
+    }
+    return List.copyOf(certificates);
   }
 
   String getSignatureAlgorithm() {
