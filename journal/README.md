@@ -29,6 +29,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Ordering rules as structure and assertions](ordering-invariants.md)
 - [The fault simulation, and the bugs that it found](fault-simulation.md)
 - [The real server in the simulation](server-simulation.md)
+- [The real importer in the simulation](importer-simulation.md)
+- [Twenty past bugs, planted again](replanted-bugs.md)
 - [One owner for the order of a key's writes](key-lanes.md)
 - [Twenty faults that the checks missed](missed-faults.md)
 - [Failover of forwarded requests](forwarding.md)

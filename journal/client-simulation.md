@@ -41,4 +41,6 @@ At 46446610, 100 seeds with the real client caught 12 of 17 planted bugs in leas
 100 seeds are few, and the substitutes were not run on the same budget. So this shows only that a deletion is not yet known to lose nothing. By reading, the substitutes reach these bugs more often because they look a key up without filling it, and send to any node at random.
 21 recorded scenarios and three scripted tests also use them, and only they combine caches with clock faults during slot moves.
 
+At 992b5d7d, `write-stamped-below-an-abandoned-one` also survived 900 runs with servers, 300 of them with the real client.
+
 To delete them, first make these runs catch the five bugs, and let `ServerCluster` take any scenario of the replicas. It cannot yet number read replicas freely, or start the moves at epoch 1.

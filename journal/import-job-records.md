@@ -78,7 +78,7 @@ All by reasoning.
 
 ## Simulation
 
-`TransferRuntime` supplies the clock and the sleeps, and can turn off the two read-ahead threads. The tests use it to skip the waits of 20 s. The importer still blocks on the client's futures.
+`TransferRuntime` supplies the clock and the sleeps, and can turn off the two read-ahead threads. The tests use it to skip the waits of 20 s. [Seeds run the importer](importer-simulation.md) through it.
 
 ## Tests of the tests
 

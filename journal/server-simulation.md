@@ -34,18 +34,28 @@ These failures were mistakes of the simulation:
 - Memory seemed to leak. A stopped replica's thread was killed, whereas the real one still runs its tasks.
 - Plain reads seemed to go backwards within a region. With `hold_tokenless_reads=false`, that order is promised only beside a read replica.
 
-Of 3,000 runs at about db68caf4, 12 failed. Three were mistakes of the checks. Nine are unexplained or unfixed, and none of those gave a wrong answer:
+At be867723, 19 of about 6,500 seeds failed their run with servers. Most were bugs [825](bug-825-idle-forwarder-after-a-clock-stop.md), [826](bug-826-idle-link-to-a-node-that-was-loading.md) and [827](bug-827-refused-write-waits-past-its-deadline.md), or the first row below.
+Later searches found [828](bug-828-expiry-of-a-moved-cursor-takes-too-long.md) and [829](bug-829-incomplete-copy-counts-no-keys.md). In these cases, a check demanded more than is promised:
 
-| runs | failure | lead |
+| failure | cause | the check now |
 | --- | --- | --- |
-| 3 | `CHANGES` got `DEADLINE` long after the last fault, after two or three moves, beside a read replica. | In one, a voter still had four pending entries 9 s after the last move. |
-| 3 | A write with `CLOCK` and `DEADLINE 6` was refused only after 170 to 300 ms, behind a cut or a slow link. | None. |
-| 2 | After a stop of all its clocks, a node's forwarded request was taken for queued. | The bound of [bug 58](bug-58-suspended-forwarder.md) needs two recent probes, and an idle link has none. |
-| 1 | A forwarded write got `BUSY` while a node of another region was frozen. | It seems to have gone to that node although nearer ones were healthy. |
+| A Java client's `CHANGES` failed or took over 400 ms during one outage. | Only all voters together can report an expired cursor. | Allows that where cursors can expire. |
+| A forwarded write got `BUSY` beside a frozen node. | It went there 11 ms after the freeze began, and a write cannot be hedged. | Allows that in the first 200 ms. |
+| An acknowledged `MSET` was never committed. | A later `SET` replaced it. The refusal of a command between them was lost with the connection. | Requires the next *committed* write to be a plain `SET`. |
+| A purge bound seemed to hide a value. | A cancelled delete was stamped after a write that followed the cancellation. | Gives a cancelled write until its deadline. |
+| A write with `UNKNOWN` was 75 ms above another process's later one. | After a hidden clock stop, on a link of 116 ms. The guarantees exclude a coordinator whose clock lags. | Adds one link delay to the allowed lag in such runs. |
+| A `GET` got `DEADLINE` 2 s after a voter's restart, at W = N. | Rows have no due times there, and the measured hold was still the 500 ms of a start. By reading, three windows of reports keep it. | Allows that error for 3 s longer at W = N. |
+
+The last row is a real cost, which shorter windows would remove. That was not tried.
+
+## The cost of a seed
+
+In a profile of 160 seeds at be867723, the runs without servers took 68% of the time, and the replicas' polls 50% over all runs. The history checker took 2%, the event queue 7%, and no method over 2.5% by itself.
+So nothing cheap is left in the simulator. `-XX:+UseParallelGC -XX:+UseTransparentHugePages` took 118 instead of 125 core-seconds for 80 seeds, in one pair of runs, which does not justify a change of the launcher.
 
 ## Past bugs, planted again
 
-The model that wrote the checks also planted these, and changed the workload after seeing survivors, so the count flatters it. Each got 50 to 60 runs of the kind of scenario that it needs, at several commits. Of 32 planted bugs, 23 were caught.
+[A later sample](replanted-bugs.md) was selected by a rule. The model that wrote the checks also planted these, and changed the workload after seeing survivors, so the count flatters it. Each got 50 to 60 runs of the kind of scenario that it needs, at several commits. Of 32 planted bugs, 23 were caught.
 
 - Caught: bugs 1 (a redirect inside a pipeline), 2, 6, 9, 24, 26, 27, 28, 33, 53, 58, 61, 62, 103, 104, 107, 134, 219, 241, 249, 250, 381 and 402. Bug 249 survived a later search, and the code of 219 and 381 has since been replaced.
 - Not caught in so few runs: 23, 25, 37, 65, 114, 135, 156, 278 and 382. Bug 135 needs code that takes time.

@@ -129,14 +129,17 @@ A model that wrote none of these changes read the diffs of the tests, checkers a
 | `hidden_suspend_loses_write.py` counts any error as a trial | All ten first writes get `UNAVAILABLE`, so no trial has an `UNKNOWN` write. | None. `ClockQuorumTest` covers unconfirmed writes that were logged. |
 | The runs with servers skipped `TOKENLESS_ORDER` if 2W > N+1 | Promise 6 has no such exception. | Removed in `db68caf4`. |
 
-These are weaker too, and their strict forms were not run:
+These were weaker too:
 
-- Each of bug 185's six recorded scenarios runs one seed. Their expected failure tried up to 100, so a pass by chance is not excluded.
-- Seeds no longer stop the interval clock while the wall clock keeps running. Only scripted tests do.
-- In a run with servers, a hidden stop of one node's clocks turns off `TOKENLESS_ORDER`, `REGION_ORDER` and the staleness check of plain reads, for all nodes and the whole run.
-- Without `hold_tokenless_reads`, `REGION_ORDER` skips the regions that have no read replica.
-- `PlainReadResolver` accepts every nil of a key once a delete of it has got `UNKNOWN`.
-- `WithheldVoteReadTest` waits 50 ms after a crash instead of 100.
+| weak form | now |
+| --- | --- |
+| Each of bug 185's six recorded scenarios ran one seed. | Each runs five. Before the fix, five of them failed 3 to 9 of 12 runs. |
+| Seeds did not stop the interval clock while the wall clock kept running. | They do again. 400 such runs passed. |
+| With servers, a hidden clock stop turned off three order checks and the checks of scans and counts, for the whole run. | It exempts only the reads of that region, without `CLOCK` or `QUORUM`, until the node has heard a peer. |
+| Any pause of an I/O thread or silent crash turned off `ABANDONED_WRITE` for the whole run. | It exempts only a write whose forwarder, or whose coordinator's I/O thread alone, is absent at the close. |
+| Without `hold_tokenless_reads`, `REGION_ORDER` skipped the regions that have no read replica. | It skips their reads only near a fault or move. |
+| `PlainReadResolver` accepted every nil of a key once a delete of it had got `UNKNOWN`. | Each such delete explains nils only until a later write is sent. |
+| `WithheldVoteReadTest` waited 50 ms after a crash. | It waits 100 ms again. |
 
 `docs/guarantees.md` gained two conditions, which state the open bugs 10 and 380: a peer must have kept running, and `CLOCK` alone needs a wall clock that does not lag.
 
