@@ -44,9 +44,8 @@ Later searches found [828](bug-828-expiry-of-a-moved-cursor-takes-too-long.md) a
 | An acknowledged `MSET` was never committed. | A later `SET` replaced it. The refusal of a command between them was lost with the connection. | Requires the next *committed* write to be a plain `SET`. |
 | A purge bound seemed to hide a value. | A cancelled delete was stamped after a write that followed the cancellation. | Gives a cancelled write until its deadline. |
 | A write with `UNKNOWN` was 75 ms above another process's later one. | After a hidden clock stop, on a link of 116 ms. The guarantees exclude a coordinator whose clock lags. | Adds one link delay to the allowed lag in such runs. |
-| A `GET` got `DEADLINE` 2 s after a voter's restart, at W = N. | Rows have no due times there, and the measured hold was still the 500 ms of a start. By reading, three windows of reports keep it. | Allows that error for 3 s longer at W = N. |
 
-The last row is a real cost, which shorter windows would remove. That was not tried.
+[Bug 830](bug-830-start-hold-outlasts-a-restart.md) is open, and the checks allow its error.
 
 ## The cost of a seed
 

@@ -42,6 +42,7 @@ final class CallMonitor {
   enum CallKind {
     READ,
     WRITE,
+    SCAN,
     CHANGES
   }
 
@@ -107,6 +108,7 @@ final class CallMonitor {
                           }
                           if (failure != null
                               && !future.isCancelled()
+                              && !mayLackMemory(kind, failure)
                               && !(needsAllVoters && isOutageError(failure, startNanos))) {
                             checkError((CurrantException) failure, startNanos, options, isWrite);
                           }
@@ -155,6 +157,13 @@ final class CallMonitor {
     return openCallCount;
   }
 
+  /** Each page reserves 4 MiB. */
+  private boolean mayLackMemory(CallKind kind, Throwable failure) {
+    return (kind == CallKind.SCAN || kind == CallKind.CHANGES)
+        && scenario.servers.clientMemoryMb < 1024
+        && String.valueOf(failure.getMessage()).endsWith("have reached client_memory_mb");
+  }
+
   private boolean isOutageError(Throwable failure, long startNanos) {
     return isClusterDisturbedSince(startNanos)
         && (failure instanceof CurrantException.UnavailableException
@@ -188,7 +197,7 @@ final class CallMonitor {
     if (runningNanos - slewMarginNanos
             > timeoutNanos + timeoutNanos / TIMEOUT_TO_SLEW_RATIO + MAX_LATENESS_NANOS
         || (scenario.requiresReadFailover
-            && kind == CallKind.READ
+            && (kind == CallKind.READ || kind == CallKind.SCAN)
             && startNanos > JavaClientScenario.EARLIEST_OUTAGE_NANOS
             && scenario.faultKinds.isEmpty()
             && runningNanos > MAX_FAILOVER_READ_NANOS)) {

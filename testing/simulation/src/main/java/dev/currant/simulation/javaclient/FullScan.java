@@ -38,7 +38,7 @@ final class FullScan {
         .awaitCall(
             client.scanAsync(cursor, rowLimit, RequestOptions.DEFAULT),
             RequestOptions.DEFAULT,
-            /* isWrite= */ false,
+            CallMonitor.CallKind.SCAN,
             (page, _) -> {
               if (page != null) {
                 receivePage(page, startNanos);

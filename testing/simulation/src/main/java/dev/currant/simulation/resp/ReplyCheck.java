@@ -3,6 +3,7 @@ package dev.currant.simulation.resp;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.scenario.Fault;
@@ -23,10 +24,7 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
   /** A forwarding link relies on a probe reply for this long. */
   private static final long MAX_FREEZE_DETECTION_NANOS = 200 * MILLISECOND;
 
-  /**
-   * A voter's first votes have the longest hold, and three windows of reports keep that. At W = N,
-   * rows have no due times, so a read without a token meanwhile waits for the whole hold.
-   */
+  /** Known issue: see journal/bug-830-start-hold-outlasts-a-restart.md. */
   private static final long START_HOLD_REPORT_NANOS = 3 * SECOND;
 
   void checkReply(Command command) {
@@ -67,7 +65,8 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
   private boolean mayFail(Command command, RespValue error) {
     boolean mayAwaitStartHold =
         error.getText().startsWith("DEADLINE the row may not have reached")
-            && scenario.replicas.writeQuorum == scenario.replicas.replicaCount
+            && (scenario.replicas.writeQuorum == scenario.replicas.replicaCount
+                || scenario.replicas.ackHold != AckHold.ALWAYS)
             && isDisturbedSince(command.sentNanos - START_HOLD_REPORT_NANOS);
     // Each of these reserves 4 MiB.
     boolean mayLackMemory =

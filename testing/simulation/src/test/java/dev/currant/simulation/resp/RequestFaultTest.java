@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.ErrorDetails;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The failures of requests that seeds with servers have found, as scripts. */
@@ -137,6 +139,36 @@ final class RequestFaultTest {
 
       assertThat(count.resultNow())
           .hasToString("UNAVAILABLE this node has no copy of some of its slots yet");
+    }
+  }
+
+  /** Known issue: see journal/bug-830-start-hold-outlasts-a-restart.md. */
+  @ParameterizedTest
+  @CsvSource({"3000, false", "6000, true"})
+  void knownIssuePlainReadWaitsForAStartHoldThatHasEnded(
+      long readMillis, boolean isAnsweredIn300Millis) {
+    ServerScenario scenario = new ServerScenario(new Scenario(1, 3, 2));
+    scenario.replicas.ackHold = AckHold.OFF;
+    scenario.replicas.addReadReplica(0);
+    scenario.replicas.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, MILLISECOND, 0));
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(1000);
+      RespConnection voter = servers.connectTo(0, 1);
+      for (long timeMillis = 2000; timeMillis < 2500; timeMillis += 10) {
+        servers.runUntilMillis(timeMillis);
+        var _ = servers.sendCommand(voter, "SET", servers.findKey(0), "earlier");
+      }
+      servers.runUntilMillis(readMillis - 100);
+      CompletableFuture<RespValue> write =
+          servers.sendCommand(voter, "SET", servers.findKey(0), "value");
+      servers.runUntilMillis(readMillis);
+      assertThat(write.resultNow()).hasToString("OK");
+
+      CompletableFuture<RespValue> read =
+          servers.sendCommand(servers.connectTo(0, 2), "GET", servers.findKey(0));
+      servers.runUntilMillis(readMillis + 300);
+
+      assertThat(read.isDone()).isEqualTo(isAnsweredIn300Millis);
     }
   }
 
