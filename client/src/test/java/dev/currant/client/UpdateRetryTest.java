@@ -66,7 +66,7 @@ class UpdateRetryTest {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       FakeNode node = cluster.getNode(0);
       CurrantClient client = cluster.connectClient();
-      var _ = client.setAsync("key", "value", OPTIONS);
+      var unused = client.setAsync("key", "value", OPTIONS);
       CompletableFuture<?> update = startUpdate(client);
       node.takeCommand();
 
