@@ -2,6 +2,7 @@ package dev.currant.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -147,6 +148,23 @@ final class UpdateCommandsTest {
     List<String> read = new ArrayList<>(List.of("HMGET", key));
     read.addAll(Collections.nCopies(10_000, "a"));
     assertThat(client.getText(read.toArray(String[]::new))).startsWith("-ERR reply exceeds");
+  }
+
+  @Test
+  void updatesAndExpiryNeedAFinalizedUpgrade(@TempDir Path directory) throws Exception {
+    try (TestCluster earlier = new TestCluster(directory, List.of("a"), 1, Map.of())) {
+      earlier.setSupportedLevel(FeatureLevel.RELEASE_0_2);
+      try (TestClient connection = earlier.startAllNodes().connectTo("a0")) {
+        connection.sendText(
+            "INCR k\r\nHSET k f v\r\nSETEX k 9 v\r\nCSET k v PX 9\r\nCDEL k SEQUENCE 1\r\n");
+
+        assertThat(connection.readReplies(5))
+            .allSatisfy(
+                reply ->
+                    assertThat((String) reply).startsWith("-ERR").contains("finalize-upgrade"));
+        assertThat(connection.getText("SET", "k", "v")).isEqualTo("OK");
+      }
+    }
   }
 
   @Test
