@@ -22,4 +22,4 @@ In the rerun, `DBSIZE` and `@shard` scans still failed at that node, with explic
 After 400 ms of a flush, with W healthy peers, such a read now gets `UNAVAILABLE` and so goes to a peer (`SlowDiskTest`, `reproductions/scan_fails_on_stalled_disk.py`).
 The deletion also erased a repaired moved row, which is now deferred (`DeferredRowsTest`). By reading, `CopyFetcher.deliverRows` installs nothing after the opening.
 
-**Open.** `DBSIZE` gets that error itself, since it has no form that can be forwarded with a session. The script's `--dbsize` is the expected failure.
+`DBSIZE` got that error itself, since it had no form that could be forwarded with a session. A tagged `DBSIZE` now takes the options, and returns a token. Release 0.2.0 does not know that form, so it is sent only from the next feature level on. The script checks all three commands.

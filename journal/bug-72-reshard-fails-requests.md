@@ -34,3 +34,5 @@ With fewer cores, requests still fail:
 - **On 12 cores the full traffic saturates the machine** during each copy, and 1.35% failed before fixes 3 and 4. The load generator is then starved as in [bug 73](bug-73-ready-nodes-fail-requests.md).
 
 Both depend on CPU time, which the simulation does not model, so no deterministic test shows them.
+
+[Routing around slow nodes](slow-nodes.md) did not close this. One run with nine nodes on seven cores, 300,000 rows and 15% of the traffic failed no read, but 300 writes around the second handoff. Read p99 was 713 ms.

@@ -14,7 +14,9 @@ A quorum read then made a newer version visible, but still waited for the older 
 
 A later repetition of these 300 runs failed 24 of 429,618 requests, all with `DEADLINE`, and no run failed 1%. In the 23 that were traced, the node was fetching rows from a peer.
 Nineteen were scans, which have no quorum read and so wait for that catch-up. The others were reads of keys, in the scenario with values of up to 12,000 bytes. That fits a known cause: a value that is too large for a quorum reply, and whose stream was lost, still waits for the catch-up.
-`LostStreamReadTest.knownIssueValueLargerThanAQuorumReplyWaitsForTheCatchUp` is its expected failure.
+
+**The remainder.** While too few streams are trusted, such a read now gets `UNAVAILABLE` at its third attempt, and so goes to another copy (`LostStreamReadTest`). A read replica that lags by 0.5 s forwards scans and plain reads at once (`SlowNodeTest`).
+`DBSIZE`, `CHANGES` and `@shard` scans that are sent to that read replica still wait for it.
 
 The former seed 852 draws the same links, heartbeat and socket buffers today. That scenario failed none of 14,623 requests in 200 runs even before the fix, so its cause stays unknown.
 

@@ -1,8 +1,7 @@
 """Bug 263: a scan at a voter with a stalled disk waits for that voter's unflushed write, and fails.
 
---control leaves out that write. --dbsize sends DBSIZE, which is never forwarded.
+--control leaves out that write.
 """
-import sys
 import time
 
 import gate_cluster
@@ -31,7 +30,7 @@ def check_reads(base_port, directory, is_control):
         time.sleep(1)
         reader = cluster.connect_node("a0")
         execute_until_success(reader, "SET", "other", "forwarded")
-        commands = [["DBSIZE"]] if "--dbsize" in sys.argv else [["SCAN", 0], ["GET", "key"]]
+        commands = [["DBSIZE"], ["SCAN", 0], ["GET", "key"]]
         replies = [reader.execute_command(*command) for command in commands]
         print(f"commands={commands} replies={replies}")
         return any(isinstance(reply, ErrorReply) for reply in replies)

@@ -144,7 +144,15 @@ public final class QuorumReads {
     if (inFlight != null) {
       inFlight.awaitVisibility(
           () -> recordAnswer(read, peer.index), () -> !sentById.containsKey(read.id));
+    } else if (read.attemptCount > 2 && record.payload() == null && !hasTrustedQuorum()) {
+      // The value was lost with a stream, and only the catch-up will bring it.
+      refuseReaders(read);
     }
+  }
+
+  private boolean hasTrustedQuorum() {
+    return peers.countPeers(peer -> peer.getTrustedWatermark() != null)
+        >= local.config.getRequiredPeerCount();
   }
 
   /** A new row waits in memory for the disk, and one too large for a reply for the stream too. */

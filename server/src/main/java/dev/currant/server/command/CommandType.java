@@ -23,7 +23,7 @@ enum CommandType {
   HKEYS(2, Access.READ, 1, 1, 1),
   HVALS(2, Access.READ, 1, 1, 1),
   KEYS(2, Access.READ, 0, 0, 0),
-  DBSIZE(1, Access.READ, 0, 0, 0),
+  DBSIZE(-1, Access.READ, 0, 0, 0),
   GENERATION(-1, Access.READ, 0, 0, 0),
   CGET(-2, Access.READ, 1, 1, 1),
   /** Reports its first key only: the others follow a count, and any node serves any key. */

@@ -101,8 +101,12 @@ final class KeyCommands {
         return createKeysRequest(session);
       }
       case DBSIZE -> {
+        if (!settings.tagged && arguments.getCount() > 1) {
+          throw type.createArityError();
+        }
+        optionParser.parseOptions(session, 1, false);
         dispatcher.reads.prepareRead(settings, session.readOnly);
-        // It is never forwarded, and must count all that the voter has returned.
+        // A read replica counts its own rows, which must include all that the voter has returned.
         settings.options.quorum |= dispatcher.reads.defersToVoter(settings);
         return new KeyCountRequest(session.connection, dispatcher, blockingTasks, settings);
       }

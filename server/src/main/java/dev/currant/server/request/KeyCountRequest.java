@@ -3,9 +3,13 @@ package dev.currant.server.request;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
+import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.Connection;
+import dev.currant.server.resp.Reply;
+import dev.currant.server.resp.RespWriter;
 import dev.currant.storage.rows.RowCodec;
 import dev.currant.storage.rows.RowScanner;
 import java.io.IOException;
@@ -24,6 +28,7 @@ public final class KeyCountRequest extends BarrierReply {
   private final BlockingTasks blockingTasks;
   private final RequestSettings settings;
   private long keyCount;
+  private long deadlineNanos;
   private BitSet countedSlots = new BitSet();
 
   public KeyCountRequest(
@@ -45,6 +50,7 @@ public final class KeyCountRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
+    deadlineNanos = settings.computeDeadlineNanos(dispatcher.getClock().getMonotonicNanos());
     dispatcher.shard.beginPipeline();
     LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null) {
@@ -72,9 +78,54 @@ public final class KeyCountRequest extends BarrierReply {
 
               @Override
               public void onFailure(ErrorCode code, String message) {
-                completeError(code, message);
+                if (code == ErrorCode.UNAVAILABLE
+                    && !settings.local
+                    && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
+                  forwardRequest();
+                } else {
+                  completeError(code, message);
+                }
               }
             });
+  }
+
+  private void forwardRequest() {
+    RemoteCalls calls = dispatcher.getRemoteCalls();
+    calls.addArgument("DBSIZE");
+    if (settings.options.quorum) {
+      calls.addArgument("QUORUM");
+    }
+    calls.sendCommand(
+        dispatcher.shard.getIndex(),
+        settings,
+        ForwardedRequest.Kind.READ,
+        deadlineNanos,
+        this::receiveReply);
+  }
+
+  private void receiveReply(Reply reply) {
+    ErrorCode errorCode = reply.getErrorCode();
+    if (errorCode != null) {
+      completeError(errorCode, reply.getText());
+      return;
+    }
+    try {
+      RemoteCalls.mergeReplyToken(settings.token, reply);
+      keyCount = Long.parseLong(reply.getElement(0).getText());
+      completeWith(this::writeCount);
+    } catch (IllegalArgumentException exception) {
+      completeError(ErrorCode.UNAVAILABLE, RemoteCalls.describeInvalidReply(exception));
+    }
+  }
+
+  private void writeCount(RespWriter writer) {
+    if (settings.explicitToken) {
+      writer.writeArrayHeader(2);
+      writer.writeInteger(keyCount);
+      writer.writeToken(settings.token);
+    } else {
+      writer.writeInteger(keyCount);
+    }
   }
 
   private void countKeysFrom(LocalReplicaView replica, long position) {
@@ -94,7 +145,7 @@ public final class KeyCountRequest extends BarrierReply {
 
   /** A read replica's count also waits because the voter's {@link HandbackFence} is open. */
   private void completeOnceSettled(LocalReplicaView replica) {
-    Runnable completion = () -> completeWith(writer -> writer.writeInteger(keyCount));
+    Runnable completion = () -> completeWith(this::writeCount);
     if (settings.options.tokenless || dispatcher.reads.defersToVoter(settings)) {
       replica
           .reader()

@@ -44,6 +44,7 @@ public final class LocalShard {
   private @Nullable LocalReplicaView view;
   private long incarnationCount;
   private boolean serving;
+  private boolean laggingReadReplica;
 
   LocalShard(
       NodeConfig config,
@@ -104,7 +105,23 @@ public final class LocalShard {
               instance.replica().getSlotAccess());
     }
     serving = view != null && view.instance().isServing();
+    laggingReadReplica =
+        isReadReplica
+            && view != null
+            && (view.instance().replica().isIsolated() || view.instance().replica().isResuming());
     return getServingView();
+  }
+
+  /**
+   * Returns whether this is a read replica whose reads waited for streams at {@link
+   * #beginPipeline}.
+   */
+  boolean isLaggingReadReplica() {
+    return laggingReadReplica;
+  }
+
+  boolean hasFeatureLevel(int level) {
+    return supervisor.getFeatureLevel().isAtLeast(level);
   }
 
   /** Returns the local replica if it was serving at {@link #beginPipeline}. */

@@ -47,7 +47,8 @@ public final class ReadRouter {
 
   /** As {@link #prepareRead}. Due times make plain commands linearizable over all copies. */
   public void prepareKeyRead(RequestSettings settings, ReadFormat format, boolean readOnly) {
-    prepareRead(settings, readOnly || (holdsTokenlessReads && !format.hasMetadata()));
+    boolean isPlain = holdsTokenlessReads && !format.hasMetadata();
+    prepareRead(settings, readOnly || (isPlain && !shard.isLaggingReadReplica()));
   }
 
   /** Decides whether a read is monotonic, and whether the local copy then needs a quorum for it. */

@@ -78,7 +78,9 @@ public final class ScanRequest extends ShardPageRequest {
   /** Only a current replica knows its shard's slots, so a scan of those always passes the gate. */
   @Override
   boolean canReadLocally(LocalReplicaView replica) {
-    return query.ownShardOnly() || super.canReadLocally(replica);
+    return query.ownShardOnly()
+        || (super.canReadLocally(replica)
+            && !(dispatcher.shard.isLaggingReadReplica() && mayForward()));
   }
 
   @Override

@@ -35,7 +35,6 @@ final class SlowNodeRun implements ServerWorkload {
   private static final long TRAFFIC_END_NANOS = 14 * SECOND;
   private static final int KEY_COUNT = 200;
   private static final int READS_PER_WRITE = 5;
-  private static final String VALUE = "12345678";
 
   enum Route {
     JAVA_CLIENT,
@@ -57,7 +56,7 @@ final class SlowNodeRun implements ServerWorkload {
     CRASH
   }
 
-  /** The outcomes of the requests that were sent from {@link #FAULT_START_NANOS} on. */
+  /** The latencies of the measured period, and the errors from the start of the fault on. */
   static final class Outcomes {
     final List<Long> latenciesNanos = new ArrayList<>();
     final List<String> errors = new ArrayList<>();
@@ -71,12 +70,22 @@ final class SlowNodeRun implements ServerWorkload {
 
   final Outcomes reads = new Outcomes();
   final Outcomes hotKeyReads = new Outcomes();
+  final List<Long> hotKeyValues = new ArrayList<>();
+  final Outcomes scans = new Outcomes();
   final Outcomes writes = new Outcomes();
   final ServerScenario scenario;
 
   /** Whether the client has a near cache, and its I/O thread runs only every 30 ms. */
   boolean saturatesClient;
 
+  /** Whether plain reads accept any copy even without {@code hold_tokenless_reads}. */
+  boolean sendsReadOnly;
+
+  /** Whether a new connection sends a {@code SCAN} about once a second. */
+  boolean sendsScans;
+
+  long measuredEndNanos = TRAFFIC_END_NANOS;
+  double hotKeyReadShare = 0.1;
   CurrantClient client;
 
   private final Route route;
@@ -84,6 +93,7 @@ final class SlowNodeRun implements ServerWorkload {
   private final List<byte[]> keys;
   private ServerCluster cluster;
   private SimulationContext context;
+  private ServerMachine node;
   private PlainConnection readConnection;
   private PlainConnection hotKeyConnection;
   private PlainConnection writeConnection;
@@ -158,13 +168,16 @@ final class SlowNodeRun implements ServerWorkload {
 
   private void connectClient() {
     if (route != Route.JAVA_CLIENT) {
-      ServerMachine node =
+      node =
           route == Route.FORWARDER
               ? cluster.getMachine(1, regionIndex)
               : cluster.getMachine(0, scenario.replicas.replicaCount + regionIndex);
       readConnection = new PlainConnection(cluster, node);
       hotKeyConnection = new PlainConnection(cluster, node);
       writeConnection = new PlainConnection(cluster, node);
+      if (sendsReadOnly) {
+        var _ = hotKeyConnection.sendCommand("READONLY");
+      }
       return;
     }
     ClientSettings settings =
@@ -198,27 +211,38 @@ final class SlowNodeRun implements ServerWorkload {
     context.events().scheduleAt(endNanos + MILLISECOND / 10, () -> pauseRepeatedly(machine));
   }
 
-  /** A tenth of the reads and half of the writes are of the hot key. */
+  /** Half of the writes are of the hot key. Values ascend. */
   private void sendRequests() {
-    boolean readsHotKey = context.drawBoolean(0.1);
+    boolean readsHotKey = context.drawBoolean(hotKeyReadShare);
     byte[] key = drawKey(readsHotKey);
     recordOutcome(
         readsHotKey ? hotKeyReads : reads,
-        route == Route.JAVA_CLIENT
-            ? client.getAsync(key)
-            : (readsHotKey ? hotKeyConnection : readConnection)
-                .sendCommand("GET", new String(key, ISO_8859_1)));
+        route == Route.JAVA_CLIENT ? client.getAsync(key) : sendPlainRead(key, readsHotKey));
     if (++requestCount % READS_PER_WRITE == 0) {
       key = drawKey(context.drawBoolean(0.5));
+      String value = "%08d".formatted(requestCount);
       recordOutcome(
           writes,
           route == Route.JAVA_CLIENT
-              ? client.setAsync(key, VALUE.getBytes(ISO_8859_1))
-              : writeConnection.sendCommand("SET", new String(key, ISO_8859_1), VALUE));
+              ? client.setAsync(key, value.getBytes(ISO_8859_1))
+              : writeConnection.sendCommand("SET", new String(key, ISO_8859_1), value));
+    }
+    if (sendsScans && requestCount % 1000 == 0) {
+      recordOutcome(scans, new PlainConnection(cluster, node).sendCommand("SCAN", "0"));
     }
     if (context.getNowNanos() < scenario.trafficEndNanos) {
       context.events().scheduleAfter(context.drawUpTo(2 * MILLISECOND), this::sendRequests);
     }
+  }
+
+  private CompletableFuture<?> sendPlainRead(byte[] key, boolean isHot) {
+    String keyText = new String(key, ISO_8859_1);
+    if (!isHot) {
+      return readConnection.sendCommand("GET", keyText);
+    }
+    return hotKeyConnection
+        .sendCommand("GET", keyText)
+        .thenAccept(value -> hotKeyValues.add(value == null ? 0 : Long.parseLong(value)));
   }
 
   private byte[] drawKey(boolean isHot) {
@@ -232,11 +256,11 @@ final class SlowNodeRun implements ServerWorkload {
         result.whenComplete(
             (_, failure) -> {
               unansweredCount--;
-              if (startNanos >= FAULT_START_NANOS) {
+              if (startNanos >= FAULT_START_NANOS && startNanos < measuredEndNanos) {
                 outcomes.latenciesNanos.add(context.getNowNanos() - startNanos);
-                if (failure != null) {
-                  outcomes.errors.add(startNanos / MILLISECOND + " ms: " + failure.getMessage());
-                }
+              }
+              if (failure != null && startNanos >= FAULT_START_NANOS) {
+                outcomes.errors.add(startNanos / MILLISECOND + " ms: " + failure.getMessage());
               }
             });
   }

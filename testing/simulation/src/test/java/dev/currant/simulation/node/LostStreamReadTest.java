@@ -35,16 +35,16 @@ class LostStreamReadTest {
     assertThat(shard.awaitSuccess(startReadAfterHealing()).row.version).isEqualTo(version);
   }
 
-  /** An expected failure: see journal/bug-74-importing-read-replica.md. */
+  /** Bug 74. After {@code UNAVAILABLE}, the server or the client asks another copy. */
   @Test
-  void knownIssueValueLargerThanAQuorumReplyWaitsForTheCatchUp() {
+  void valueThatOnlyTheCatchUpCanBringIsRefusedBeforeTheDeadline() {
     loseStreamsAfterOneVote();
     shard.writeKey(0, new byte[PeerTransport.MAX_PACKET_BYTES]);
 
     CompletableFuture<ReadResult> read = startReadAfterHealing();
     shard.runUntil(read::isDone);
 
-    assertThat(read.exceptionNow()).hasMessageStartingWith("DEADLINE");
+    assertThat(read.exceptionNow()).hasMessageStartingWith("UNAVAILABLE");
   }
 
   @Test
