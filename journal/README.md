@@ -56,6 +56,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Due times for reads without a token](due-times.md)
 - [Key reservations](key-reservations.md)
 - [Write admission](write-admission.md)
+- [Pacing ordinary writes](write-pacing.md)
 - [CPU time of the replica and log threads](cpu-time.md)
 - [Poll pacing](poll-pacing.md)
 - [Fewer flow-control mechanisms](flow-control.md)

@@ -1,6 +1,6 @@
 # Bug 740: a saturated link lost goodput, and a sudden overload times writes out
 
-**Found by** a model that reviewed the changed tests. **Fixed in part.** All figures are from `MemoryShard`, with round trips of 40 ms, values of 100 bytes, and replicas that take 8 packets per millisecond.
+**Found by** a model that reviewed the changed tests. **Fixed**, the last part by [pacing](write-pacing.md). All figures are from `MemoryShard`, with round trips of 40 ms, values of 100 bytes, and replicas that take 8 packets per millisecond.
 
 ## Goodput
 
@@ -12,7 +12,7 @@ Each vote is also 8 bytes longer than before. Why that packet cost more with due
 With a deadline of 300 ms, goodput under overload then stayed at 24,000 writes/s. Queued writes were refused together, came back together, and left the link idle while they waited for their round trip.
 For 250 ms after a refusal, admission now refuses a write on arrival if the writes ahead of it would use up its time. That gives 40,000.
 
-## What remains
+## What remained
 
 If the overload begins while the link is not saturated, `Pacer` still has its initial rate, about three times the receiver's capacity. The first burst then queues for longer than a short deadline.
 
@@ -25,4 +25,4 @@ If the overload begins while the link is not saturated, `Pacer` still has its in
 
 With the default deadline of 1 s, no write gets `UNKNOWN`, but 80 writes of another coordinator got `BUSY`. A limit on the bytes in flight that follows the delivery rate from the start was not tried.
 
-**Test.** `WriteOverloadTest.knownIssueSuddenOverloadTimesOutWritesWithAShortDeadline`.
+**Test.** `WriteOverloadTest.suddenOverloadRefusesWritesWithAShortDeadline`.

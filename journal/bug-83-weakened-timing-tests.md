@@ -11,10 +11,10 @@ A model's review of the test history found them.
 - **`BulkCeilingTest`** lost two cases with `BulkRate`, which `BulkPacer` and the links' pacers replaced. `BulkRateTest` has both again, on three real replicas in place of a model of the queue.
   The cut of the rate at a queue beside reads passes.
 
-**Open: bulk writes do not fill a fast bottleneck.** The other case requires 90% of its capacity without reads. Single bulk writes of 4 KiB reach 106% of the rate of ordinary writes at 16 packets per millisecond, and 50% at 32, or 52% over 90 s.
-That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails, and this round does no speed work. `BulkRateTest.doesNotYetFillAFasterBottleneck` is the expected failure.
+**Fixed later: bulk writes did not fill a fast bottleneck.** The other case requires 90% of its capacity without reads. Single bulk writes of 4 KiB reach 106% of the rate of ordinary writes at 16 packets per millisecond, and 50% at 32, or 52% over 90 s.
+That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails, and this round does no speed work. The test is `BulkRateTest.fillsAFasterBottleneckWithoutReads`.
 Bulk writes get a third of the link's rate, and a queue cuts that rate back to about the capacity. With two thirds while there are no reads, they reached 98, 104 and 102% at 16, 32 and 64 packets per millisecond.
-That change was left out, since its effect on ordinary writes beside an import was not measured.
+That change came with the [pacing of ordinary writes](write-pacing.md).
 
 **`ReadReplicaTest`'s median.** With impaired read replicas, the median write must take under 90 ms. Over 20 seeds it was 90.0 ms on average, so each change of the protocol decided the test by chance.
 The far read replica asks for 51 ms under this load, and the coordinator added 35 for the relay and a whole batch interval. While every voter is reachable it now adds half an interval, the mean wait, and ten seeds take 87.6 to 89.6 ms.

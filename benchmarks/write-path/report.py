@@ -26,8 +26,9 @@ def read_thread_micros(pids: list[str]) -> dict[tuple[str, str], float]:
 
 
 def read_written_bytes(pids: list[str]) -> int:
+    """Uses wchar, since write_bytes counts a whole large folio each time that a flush dirties it."""
     lines = (line for pid in pids for line in pathlib.Path("/proc", pid, "io").read_text().splitlines())
-    return sum(int(line.split()[1]) for line in lines if line.startswith("write_bytes"))
+    return sum(int(line.split()[1]) for line in lines if line.startswith("wchar"))
 
 
 def main() -> None:

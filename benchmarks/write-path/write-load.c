@@ -21,6 +21,7 @@ enum {
   VALUE_BYTES = 200,
   MAX_COMMAND_BYTES = 300,
   READS_PER_S_PER_NODE = 1000,
+  READ_KEY_COUNT = 2000, // They are cached after the first pass.
   CONNECTIONS_PER_NODE = 4, // The first one reads, and the others write.
   MAX_CONNECTION_COUNT = 8 * CONNECTIONS_PER_NODE,
   BUFFER_BYTES = 1 << 18,
@@ -98,7 +99,7 @@ static void append_due_reads(Connection *connection, int64_t now_micros) {
        connection->sent_read_count++)
     connection->output_length +=
         sprintf(connection->output + connection->output_length,
-                "*2\r\n$3\r\nGET\r\n$16\r\nitem:%011ld\r\n", connection->sent_read_count % key_count);
+                "*2\r\n$3\r\nGET\r\n$16\r\nitem:%011ld\r\n", connection->sent_read_count % READ_KEY_COUNT);
 }
 
 // Returns NULL if the reply at `start` is incomplete.
@@ -115,7 +116,7 @@ static char *find_reply_end(char *start, char *end) {
 static void record_read(Connection *connection, char *reply, int64_t now_micros) {
   int64_t read_index = connection->answered_read_count++;
   char expected[64];
-  int length = sprintf(expected, "$%d\r\nitem:%011ld", VALUE_BYTES, read_index % key_count);
+  int length = sprintf(expected, "$%d\r\nitem:%011ld", VALUE_BYTES, read_index % READ_KEY_COUNT);
   if (*reply == '-')
     step.failed_read_count++;
   else if (memcmp(reply, "$-1", 3) && memcmp(reply, expected, length))

@@ -117,13 +117,23 @@ final class PacketSender {
         local.leases.getLeaseNanos(nowNanos), hasPlainReads ? local.batchIntervalNanos : 0);
   }
 
+  /** Returns the reads per second that set the {@link HoldMargin}. */
+  private double measureLoad(long nowNanos) {
+    return Math.max(
+        parts.estimator.getReadsPerSecond(),
+        parts.bulkPacer.hasLocalReads(nowNanos)
+            ? parts.hold.getEquivalentReadsPerSecond(nowNanos)
+            : 0);
+  }
+
   private void writeHeartbeat(Peer peer, long nowNanos) {
+    double load = measureLoad(nowNanos);
     HoldPromise promise =
         parts.hold.announcePromise(
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
     HoldReport report =
         local.recentInstalls.createReport(
-            HoldMargin.computeExcessNanos(local.config, parts.estimator.getReadsPerSecond()),
+            HoldMargin.computeExcessNanos(local.config, load),
             local.recentVersions.hasTokenlessReads(nowNanos),
             nowNanos);
     // A longer hold goes ahead of the votes that it covers. Before a full segment, that takes a
@@ -159,7 +169,7 @@ final class PacketSender {
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
             parts.commit.getRestartClock(),
             Math.max(
-                HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
+                HoldMargin.computeMarginNanos(local.config, load),
                 local.config.holdMarginNanos() + computeReaderMarginNanos(nowNanos)),
             parts.replicator.getAckDelayNanos(),
             parts.hold.readReplicas.computeDelayNanos(nowNanos))

@@ -32,16 +32,15 @@ class BulkRateTest {
         .isGreaterThan(MIN_UTILIZATION);
   }
 
-  /** An expected failure, at about 40 MB/s. See journal/bug-83-weakened-timing-tests.md. */
+  /** These bottlenecks carry about 40 MB/s. */
   @Test
-  void doesNotYetFillAFasterBottleneck() {
+  void fillsAFasterBottleneckWithoutReads() {
     assertThat(
             IntStream.of(28, 31, 32)
                 .mapToDouble(BulkRateTest::measureUtilization)
                 .average()
                 .orElseThrow())
-        .as("above the range, the known issue is fixed")
-        .isBetween(0.4, MIN_UTILIZATION);
+        .isGreaterThan(MIN_UTILIZATION);
   }
 
   @ParameterizedTest
@@ -66,7 +65,7 @@ class BulkRateTest {
     }
   }
 
-  /** Ordinary writes are not paced, so their rate is the capacity. */
+  /** Ordinary writes keep a short queue, so their rate is the capacity. */
   private static double measureUtilization(int packetsPerMillisecond) {
     return measureRate(/* bulk= */ true, packetsPerMillisecond)
         / measureRate(/* bulk= */ false, packetsPerMillisecond);

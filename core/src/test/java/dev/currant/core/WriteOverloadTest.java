@@ -2,13 +2,13 @@ package dev.currant.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,9 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers in closed loop, on a shard whose round trips take 40 ms. */
 class WriteOverloadTest {
-  /** Limits the shard to about 40,000 small writes per second. */
+  /** A peer gets each write twice, in records of 144 bytes, and so takes 35,000 per second. */
   private static final int PACKETS_PER_MILLI = 10;
 
+  private static final int MIN_WRITES_PER_SECOND = 35_000 * 9 / 10;
   private static final int SATURATING_WINDOW_SIZE = 8_000;
 
   private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));
@@ -38,14 +39,56 @@ class WriteOverloadTest {
   void excessWritesAreRefusedAndGoodputStays(int overloadFactor, int timeoutMillis) {
     assertThat(checkOverload(SATURATING_WINDOW_SIZE, overloadFactor, timeoutMillis))
         .as("writes per second")
-        .isGreaterThan(36_000);
+        .isGreaterThan(MIN_WRITES_PER_SECOND);
   }
 
-  /** An expected failure: see journal/bug-740-overload-of-an-unsaturated-link.md. */
   @Test
-  void knownIssueSuddenOverloadTimesOutWritesWithAShortDeadline() {
-    assertThatThrownBy(() -> checkOverload(SATURATING_WINDOW_SIZE / 2, 10, 300))
-        .hasMessageContaining("UNKNOWN=");
+  void suddenOverloadRefusesWritesWithAShortDeadline() {
+    assertThat(checkOverload(SATURATING_WINDOW_SIZE / 2, 10, 300))
+        .as("writes per second")
+        .isGreaterThan(MIN_WRITES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void overloadMakesNoReadWait(int coordinatorCount) {
+    shard.maxPacketsPerStep = PACKETS_PER_MILLI;
+    Writer[] writers = new Writer[coordinatorCount];
+    Arrays.setAll(
+        writers, index -> new Writer(index, 3 * SATURATING_WINDOW_SIZE / coordinatorCount, 100));
+    var _ = measureWaitingReadShare(2_000, writers);
+
+    assertThat(measureWaitingReadShare(4_000, writers)).isLessThan(0.01);
+    assertThat(Arrays.stream(writers).mapToInt(writer -> writer.successCount).sum() / 4)
+        .as("writes per second")
+        .isGreaterThan(MIN_WRITES_PER_SECOND);
+    for (Writer writer : writers) {
+      assertThat(writer.failureCounts).containsOnlyKeys(ErrorCode.BUSY);
+    }
+  }
+
+  @Test
+  void largeValuesOnLossyLinksMakeNoReadWait() {
+    SplittableRandom random = new SplittableRandom(1);
+    shard.isLinkCut = (_, _) -> random.nextInt(100) == 0;
+    Writer[] writers = {new Writer(0, 600, 4096)};
+    var _ = measureWaitingReadShare(2_000, writers);
+
+    assertThat(measureWaitingReadShare(2_000, writers)).isLessThan(0.01);
+    assertThat(writers[0].successCount / 2).as("writes per second").isGreaterThan(4_000);
+  }
+
+  private double measureWaitingReadShare(int durationMillis, Writer[] writers) {
+    int waitingCount = 0;
+    runWriters(0, writers);
+    for (int millis = 0; millis < durationMillis; millis++) {
+      Arrays.stream(writers).forEach(Writer::fillWindow);
+      shard.runStep();
+      for (MemoryHost host : shard.hosts) {
+        waitingCount += host.tryRead(new byte[1]) == null ? 1 : 0;
+      }
+    }
+    return (double) waitingCount / durationMillis / shard.hosts.size();
   }
 
   /** Returns the successful writes per second under the overload. */

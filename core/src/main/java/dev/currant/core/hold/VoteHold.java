@@ -8,6 +8,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestedHolds;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.time.DecayingRate;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PeerStatus;
@@ -39,6 +40,7 @@ public final class VoteHold {
   private final long inheritedSafeUntil;
 
   private final SurgeDetector surgeDetector = new SurgeDetector();
+  private final DecayingRate voteLoad = new DecayingRate(250 * MILLISECOND);
 
   public VoteHold(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -118,8 +120,14 @@ public final class VoteHold {
     return surgeDetector.isSurging(nowNanos);
   }
 
-  public void countVotes(int rowCount, long nowNanos) {
-    surgeDetector.countWrites(rowCount, nowNanos);
+  public void countVote(Payload payload, long nowNanos) {
+    surgeDetector.countWrites(payload.getEntryCount(), nowNanos);
+    voteLoad.addAmount(HoldMargin.computeEquivalentReadCount(payload), nowNanos);
+  }
+
+  /** Returns the rate of reads that is as busy as the recent votes. */
+  public double getEquivalentReadsPerSecond(long nowNanos) {
+    return voteLoad.getRatePerSecond(nowNanos);
   }
 
   /** Returns the time before which a vote cast now for {@code payload} must not be counted. */

@@ -8,6 +8,7 @@ import dev.currant.core.stream.Pacer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HeartbeatMode;
@@ -125,6 +126,10 @@ public final class Peer {
     if (!isReadReplica()) {
       followShardTime(newStatus, header.sendNanos - nowNanos, nowNanos);
       recordWallClock(newStatus, nowNanos);
+    }
+    if (newStatus.echoSample() != WindowedMaximum.EMPTY) {
+      long transitNanos = nowNanos - header.sendNanos - newStatus.echoSample();
+      pacer.recordTransit(Math.clamp(transitNanos, 0, MAX_ROUND_TRIP_NANOS), nowNanos);
     }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
@@ -285,6 +290,14 @@ public final class Peer {
   /** Returns null while no stream is open. */
   public @Nullable StreamSender getOutgoing() {
     return outgoing.getSender();
+  }
+
+  /** Returns how long the stream needs to send its backlog. */
+  public long getUnsentNanos() {
+    StreamSender sender = getOutgoing();
+    return sender == null
+        ? 0
+        : (long) (sender.getUnsentBytes() / pacer.getBytesPerSecond() * Times.SECOND);
   }
 
   /** Appends to the open stream. A batch whose rows the peer holds is only named. */

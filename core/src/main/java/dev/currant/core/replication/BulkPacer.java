@@ -5,7 +5,6 @@ import static dev.currant.core.time.Times.SECOND;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.PeerStatus;
@@ -80,7 +79,8 @@ public final class BulkPacer {
     double linkBytesPerSecond = MAX_BYTES_PER_SECOND;
     for (Peer peer : peers) {
       if (peer.isReachableVoter(nowNanos)) {
-        linkBytesPerSecond = Math.min(linkBytesPerSecond, peer.pacer.getBulkBytesPerSecond());
+        linkBytesPerSecond =
+            Math.min(linkBytesPerSecond, peer.pacer.getBulkBytesPerSecond(hasReads));
         queued |= hasReads && hasQueue(peer, nowNanos);
       }
     }
@@ -125,14 +125,12 @@ public final class BulkPacer {
 
   /** An echo ages by one heartbeat interval without any queue, so longer intervals show none. */
   private boolean hasQueue(Peer peer, long nowNanos) {
-    StreamSender sender = peer.getOutgoing();
-    if (sender == null
+    if (peer.getOutgoing() == null
         || peer.isIdle()
         || local.batchIntervalNanos > local.config.heartbeatNanos()) {
       return false;
     }
-    long unsentNanos = (long) (sender.getUnsentBytes() / peer.pacer.getBytesPerSecond() * SECOND);
-    return peer.pacer.getQueueNanos(nowNanos) + unsentNanos
+    return peer.pacer.getQueueNanos(nowNanos) + peer.getUnsentNanos()
         > MAX_QUEUE_NANOS + local.config.heartbeatNanos();
   }
 
@@ -161,7 +159,7 @@ public final class BulkPacer {
     }
     for (Peer peer : peers) {
       if (limited
-          && peer.pacer.getBulkBytesPerSecond()
+          && peer.pacer.getBulkBytesPerSecond(hasReads)
               < (hasReads ? ceiling.getBytesPerSecond() : MAX_BYTES_PER_SECOND)) {
         peer.pacer.recordBulkDemand();
       }

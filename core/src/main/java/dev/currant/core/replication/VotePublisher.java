@@ -67,7 +67,7 @@ public final class VotePublisher {
       publishedEpoch = settledEpoch;
       local.slots.getControlRows().forEach(this::publishControlRow);
     }
-    hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
+    hold.countVote(inFlight.getPayload(), nowNanos);
     inFlight.maturityNanos = hold.computeMaturityNanos(inFlight.getPayload(), nowNanos);
     inFlight.firmNanos = hold.computeFirmNanos(inFlight.getPayload(), nowNanos);
     DueTime dueTime = inFlight.dueTime;

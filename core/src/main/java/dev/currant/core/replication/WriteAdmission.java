@@ -6,6 +6,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.SendBacklog.Congestion;
+import dev.currant.core.time.DecayingRate;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
@@ -25,10 +26,10 @@ final class WriteAdmission {
   /** A write that the head of its queue delays by no more than this needs no timer. */
   private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
-  /** A shorter delay may be only the wait for a heartbeat in each direction. */
-  private static final long MIN_OVERLOAD_QUEUE_NANOS = 30 * MILLISECOND;
-
   private static final long OVERLOAD_MEMORY_NANOS = 250 * MILLISECOND;
+
+  /** Under overload, a queue of this length beyond a round trip keeps the replicas busy. */
+  private static final long OVERLOAD_QUEUE_NANOS = 100 * MILLISECOND;
 
   private final TimerQueue timers;
   private final PeerSet peers;
@@ -37,13 +38,20 @@ final class WriteAdmission {
   private final GroupCommit commit;
   private final Consumer<WriteRequest> consumer;
   private final WriteThrottle throttle = new WriteThrottle();
+  private final WritePacer pacer = new WritePacer();
+  private final DecayingRate offeredCost = new DecayingRate(500 * MILLISECOND);
   private final BulkPacer bulkPacer;
   private final RowBatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
   private long lastCongestionNanos = Times.DISTANT_PAST;
-  private long lastRefusalNanos = Times.DISTANT_PAST;
   private long latestExpiryNanos = Times.DISTANT_PAST;
+
+  /** An overload starts when a write expires in the queue, and lasts while writes have to wait. */
+  private long overloadEndNanos = Times.DISTANT_PAST;
+
+  private boolean heavilyLoaded;
+  private volatile boolean queueFull;
 
   WriteAdmission(
       LocalReplica local,
@@ -69,6 +77,8 @@ final class WriteAdmission {
    */
   boolean admitOrQueueWrite(WriteRequest write, long nowNanos) {
     long expiryNanos = write.getHalfDeadlineNanos();
+    offeredCost.addAmount(
+        write.bulk ? 0 : WritePacer.computeCost(write.getPayloadBytes()), nowNanos);
     if (!write.bulk
         && ordinaryWrites.isEmpty()
         && (write.submitNanos > lastCongestionNanos
@@ -95,26 +105,41 @@ final class WriteAdmission {
    * their round trip.
    */
   boolean exceedsCapacity(WriteRequest write, int floorWaitCount, long nowNanos) {
-    if (write.bulk || nowNanos - lastRefusalNanos > OVERLOAD_MEMORY_NANOS) {
-      return false;
-    }
-    double bytesPerSecond = 1;
-    for (Peer peer : peers) {
-      if (peer.isReachableVoter(nowNanos)) {
-        bytesPerSecond = Math.max(bytesPerSecond, peer.pacer.getBytesPerSecond());
-      }
-    }
-    double queuedBytes =
-        (double) (floorWaitCount + ordinaryWrites.size())
-            * (RECORD_OVERHEAD_BYTES + write.getPayloadBytes());
-    return isTooLateUnderOverload(
-        write, nowNanos, (long) (queuedBytes / bytesPerSecond * Times.SECOND));
+    return nowNanos < overloadEndNanos
+        && !write.bulk
+        && isTooLateUnderOverload(write, nowNanos, predictWaitNanos(write, floorWaitCount));
+  }
+
+  /** Returns whether, under overload, more waiting writes would add no goodput. Thread-safe. */
+  boolean isQueueFull() {
+    return queueFull;
+  }
+
+  /** Returns whether more writes arrive than a peer would admit while this voter is slow. */
+  boolean isHeavilyLoaded() {
+    return heavilyLoaded;
+  }
+
+  /** Assumes that the waiting writes are as large as {@code write}. */
+  private long predictWaitNanos(WriteRequest write, int floorWaitCount) {
+    return pacer.predictWaitNanos(floorWaitCount + ordinaryWrites.size(), write.getPayloadBytes());
   }
 
   /** Returns whether writes still wait. */
-  boolean admitWrites(long nowNanos) {
+  boolean admitWrites(int floorWaitCount, long nowNanos) {
+    long roundTripNanos = peers.getLongestRoundTripNanos(nowNanos);
+    pacer.updateRate(measureQueueNanos(nowNanos), roundTripNanos, nowNanos);
     bulkPacer.updateRate(nowNanos);
     admitOrdinaryWrites(nowNanos);
+    boolean overloaded = nowNanos < overloadEndNanos;
+    heavilyLoaded =
+        offeredCost.getRatePerSecond(nowNanos) > WritePacer.MIN_RATE
+            || (heavilyLoaded && overloaded);
+    queueFull =
+        overloaded
+            && !ordinaryWrites.isEmpty()
+            && predictWaitNanos(ordinaryWrites.element(), floorWaitCount)
+                > roundTripNanos + OVERLOAD_QUEUE_NANOS;
     // A bulk write must not overtake an earlier ordinary write of its key.
     boolean progressed = true;
     while (progressed) {
@@ -151,8 +176,7 @@ final class WriteAdmission {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
       if (isTooLateUnderOverload(write, nowNanos, /* waitNanos= */ 0)) {
-        lastRefusalNanos = nowNanos;
-        slowQueuedLinks(write, nowNanos);
+        overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
         ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
         write.queued = false;
@@ -163,31 +187,36 @@ final class WriteAdmission {
     }
   }
 
-  /**
-   * Lowers the rate of each link whose queue takes an eighth of the time that {@code write} had.
-   */
-  private void slowQueuedLinks(WriteRequest write, long nowNanos) {
-    long maxQueueNanos =
-        Math.max(MIN_OVERLOAD_QUEUE_NANOS, (write.deadlineNanos - write.submitNanos) / 8);
+  /** Returns the longest delay of a watermark in a voter's stream, link or replica thread. */
+  private long measureQueueNanos(long nowNanos) {
+    long queueNanos = 0;
     for (Peer peer : peers) {
-      if (peer.pacer.getQueueNanos(nowNanos) > maxQueueNanos && !peer.isSuspectedVoter(nowNanos)) {
-        peer.pacer.recordOverload(nowNanos);
+      if (!peer.isSuspectedVoter(nowNanos)) {
+        queueNanos =
+            Math.max(
+                queueNanos, peer.pacer.getStandingQueueNanos(nowNanos) + peer.getUnsentNanos());
       }
     }
+    return queueNanos;
   }
 
   private boolean tryAdmitOrdinaryWrite(WriteRequest write, long nowNanos) {
     int recordBytes = RECORD_OVERHEAD_BYTES + write.getPayloadBytes();
     boolean admitted =
-        switch (measureCongestion(nowNanos)) {
-          case NONE -> true;
-          case PARTIAL -> throttle.tryAdmitWrite(recordBytes, nowNanos);
-          case TOTAL -> false;
-        };
+        pacer.hasBudget()
+            && switch (measureCongestion(nowNanos)) {
+              case NONE -> true;
+              case PARTIAL -> throttle.tryAdmitWrite(recordBytes, nowNanos);
+              case TOTAL -> false;
+            };
     if (admitted) {
+      pacer.chargeWrite(write.getPayloadBytes());
       backlog.addWrite(recordBytes);
     } else {
       lastCongestionNanos = nowNanos;
+      if (nowNanos < overloadEndNanos) {
+        overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
+      }
     }
     return admitted;
   }

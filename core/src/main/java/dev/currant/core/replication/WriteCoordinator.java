@@ -141,7 +141,7 @@ public final class WriteCoordinator {
 
   /** See {@code Replica.isOverloadedByWrites}. Thread-safe. */
   public boolean isOverloaded() {
-    return admittedBytes.get() > MAX_ADMITTED_BYTES / 2;
+    return admission.isQueueFull() || admittedBytes.get() > MAX_ADMITTED_BYTES / 2;
   }
 
   private void submitRequest(
@@ -160,14 +160,14 @@ public final class WriteCoordinator {
 
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
-    health.updateHealth(nowNanos);
+    health.updateHealth(admission.isHeavilyLoaded(), nowNanos);
     // All of them, since a sender cannot repeat a write once a later one of its key is accepted.
     if (requiresDiskFailover(nowNanos)) {
       refuseQueuedWrites(STALLED_DISK_MESSAGE);
     }
     long nextNanos = inbox.deliverRequests(nowNanos);
     floorWait.removeEchoedWrites(nowNanos, this::admitEchoedWrite);
-    boolean writesWait = admission.admitWrites(nowNanos);
+    boolean writesWait = admission.admitWrites(floorWait.getWriteCount(), nowNanos);
     applySlotView();
     commitWait.releaseReservedWrites(local.getNowNanos());
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;

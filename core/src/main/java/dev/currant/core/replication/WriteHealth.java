@@ -54,7 +54,11 @@ public final class WriteHealth {
     return stalledStreams;
   }
 
-  void updateHealth(long nowNanos) {
+  /**
+   * A voter that is {@code heavilyLoaded} keeps its writes despite late confirmations. In an
+   * overload all voters have those, and would send their writes to each other.
+   */
+  void updateHealth(boolean heavilyLoaded, long nowNanos) {
     if (local.config.isReadReplica() || local.getState() != ReplicaState.SERVING) {
       return;
     }
@@ -75,7 +79,7 @@ public final class WriteHealth {
     if (reachableCount <= requiredCount) {
       // Every write needs this voter anyway.
       slowEndNanos = Times.DISTANT_PAST;
-    } else if (hasSlowDisk || timelyCount < requiredCount) {
+    } else if (hasSlowDisk || (timelyCount < requiredCount && !heavilyLoaded)) {
       slowEndNanos = nowNanos + SLOW_MEMORY_NANOS;
     }
     slow = nowNanos < slowEndNanos;

@@ -36,6 +36,9 @@ public final class Pacer {
   /** Leaves the rest of the rate to copies, relayed entries and ordinary writes. */
   private static final double BULK_SHARE = 1.0 / 3;
 
+  /** Without reads, a short queue in the stream does no harm. */
+  private static final double BULK_SHARE_WITHOUT_READS = 2.0 / 3;
+
   /** A delay that outlasts this many seconds of a falling rate belongs to the link. */
   private static final long BASE_DELAY_MEMORY_NANOS = 5 * SECOND;
 
@@ -69,6 +72,8 @@ public final class Pacer {
   /** Gives the delay without a queue; {@link #roundTripNanos} adopts a queue that is stable. */
   private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
 
+  private final WindowedMaximum negatedBaseTransits = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
+  private final WindowedMaximum negatedRecentTransits = new WindowedMaximum(MAX_QUEUE_DELAY_NANOS);
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -91,7 +96,6 @@ public final class Pacer {
   private long intervalShortestEchoNanos;
   private long previousShortestEchoNanos;
   private boolean intervalLimited;
-  private long lastOverloadNanos = Times.DISTANT_PAST;
 
   /** Returns the latest send time of a packet that the peer has received. */
   public long getEchoNanos() {
@@ -108,8 +112,8 @@ public final class Pacer {
   }
 
   /** Returns the rate at which this link lets bulk writes be admitted. */
-  public double getBulkBytesPerSecond() {
-    return BULK_SHARE * bytesPerSecond;
+  public double getBulkBytesPerSecond(boolean shardHasReads) {
+    return (shardHasReads ? BULK_SHARE : BULK_SHARE_WITHOUT_READS) * bytesPerSecond;
   }
 
   /** Records that bulk writes waited for the rate, which then grows unless a queue forms. */
@@ -117,12 +121,18 @@ public final class Pacer {
     intervalLimited = true;
   }
 
-  /**
-   * Records that this link's queue has made a write too late. Refusing writes drains the queue
-   * before it counts as standing, and the next burst would fill it again.
-   */
-  public void recordOverload(long nowNanos) {
-    lastOverloadNanos = nowNanos;
+  /** Records the time that a packet and its echo took, without the echo's wait for a heartbeat. */
+  public void recordTransit(long transitNanos, long nowNanos) {
+    negatedRecentTransits.addSample(-transitNanos, nowNanos);
+    negatedBaseTransits.addSample(-transitNanos, nowNanos);
+  }
+
+  /** Returns the delay that all recent packets met in the queues of links and threads. */
+  public long getStandingQueueNanos(long nowNanos) {
+    long negatedRecentNanos = negatedRecentTransits.getMaximum(nowNanos);
+    return negatedRecentNanos == WindowedMaximum.EMPTY
+        ? 0
+        : negatedBaseTransits.getMaximum(nowNanos) - negatedRecentNanos;
   }
 
   /** Returns the delay of every queue that a watermark and its echo meet, in links and threads. */
@@ -187,7 +197,7 @@ public final class Pacer {
       double loss = 1 - (double) receivedCount / packetCount;
       double weight = Math.min(1, packetCount / LOSS_MEMORY_PACKETS);
       averageLoss += weight * (Math.clamp(loss, -CONGESTION_LOSS, CONGESTION_LOSS) - averageLoss);
-      adjustLink(loss, (double) elapsedNanos / SECOND, nowNanos);
+      adjustLink(loss, status.hasReads(), (double) elapsedNanos / SECOND, nowNanos);
     }
     intervalStartNanos = nowNanos;
     intervalStartPacketNumber = status.highestPacketNumber();
@@ -200,7 +210,7 @@ public final class Pacer {
     intervalLimited = false;
   }
 
-  private void adjustLink(double loss, double elapsedSeconds, long nowNanos) {
+  private void adjustLink(double loss, boolean peerHasReads, double elapsedSeconds, long nowNanos) {
     // One burst of loss can fill much of one interval, but congestion lasts.
     boolean heavyLoss = Math.min(loss, previousLoss) > CONGESTION_LOSS;
     previousLoss = loss;
@@ -213,30 +223,16 @@ public final class Pacer {
     if (heavyLoss || (queued && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }
-    if (!heavyLoss && nowNanos - lastOverloadNanos < SLOW_GROWTH_NANOS) {
-      followDeliveryRate(queued, intervalEchoedBytes / elapsedSeconds);
-    } else {
-      adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
-    }
+    adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
     // A sale can start at any moment, so an idle link is protected as if it were busy.
     double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
-    double maxBytesPerSecond = Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(nowNanos));
+    double maxBytesPerSecond =
+        Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(peerHasReads, nowNanos));
     redundancy.chooseRepeats(
         averageLoss,
         segmentsPerSecond * roundTripNanos / SECOND,
         maxBytesPerSecond * elapsedSeconds / (1 + intervalNewBytes),
         nowNanos);
-  }
-
-  /** While a queue exists, the peer receives as fast as it can. */
-  private void followDeliveryRate(boolean queued, double deliveredBytesPerSecond) {
-    if (queued) {
-      double lowestRate = Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.5 * bytesPerSecond);
-      bytesPerSecond =
-          Math.min(bytesPerSecond, Math.max(lowestRate, 0.95 * deliveredBytesPerSecond));
-    } else if (intervalLimited) {
-      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.02 * bytesPerSecond);
-    }
   }
 
   private void adjustRate(

@@ -29,8 +29,11 @@ final class Redundancy {
    */
   private static final double MAX_STALL_SHARE = 0.0001;
 
-  /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
-  private static final double MAX_BYTES_PER_SECOND = 16e6;
+  /** Copies never take a link past this rate, since they cost the replica threads time. */
+  private static final double MAX_BYTES_PER_SECOND = 64e6;
+
+  /** The same for a receiver without reads, which needs throughput more than low delay. */
+  private static final double MAX_BYTES_PER_SECOND_WITHOUT_READS = 16e6;
 
   private static final double USABLE_CAPACITY_SHARE = 0.95;
   private static final long MIN_CAPACITY_MEMORY_NANOS = SECOND;
@@ -90,10 +93,11 @@ final class Redundancy {
   }
 
   /** Returns the rate, copies included, above which no copy is added. */
-  double getMaxBytesPerSecond(long nowNanos) {
+  double getMaxBytesPerSecond(boolean receiverHasReads, long nowNanos) {
+    double maxRate = receiverHasReads ? MAX_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND_WITHOUT_READS;
     return nowNanos < capacityExpiryNanos
-        ? Math.min(MAX_BYTES_PER_SECOND, USABLE_CAPACITY_SHARE * capacityBytesPerSecond)
-        : MAX_BYTES_PER_SECOND;
+        ? Math.min(maxRate, USABLE_CAPACITY_SHARE * capacityBytesPerSecond)
+        : maxRate;
   }
 
   /** {@code maxCopyCount} counts the first transmission too. */

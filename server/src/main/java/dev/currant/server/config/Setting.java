@@ -106,7 +106,7 @@ public enum Setting {
   BUSY_HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
-      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. Reads then survive longer stalls, and writes take about 20 ms longer. Reads without `SESSION` get at most 14 ms of it."),
+      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. A small write in the shard is as busy as nine reads. Reads then survive longer stalls, and writes take about 20 ms longer. Reads without `SESSION` get at most 14 ms of it."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),

@@ -140,7 +140,7 @@ public enum TrafficScenario {
         plan.saleDeleteShare = 0.1;
       }
       case SALE_LARGE_VALUES -> {
-        plan.addSale(0, 10, 1000, plan.drawLowRateKey());
+        plan.addSale(0, 10, 5000, plan.drawLowRateKey());
         plan.saleValueBytes = 4096;
       }
       case SALE_BUSY_MARGIN -> {
