@@ -17,9 +17,10 @@ import java.util.function.Consumer;
 final class CachePartition {
   static final int HANDLE_BITS = CacheRecords.STAMP_BITS + CacheIndex.RECORD_BITS;
 
-  private static final int INDEX_DIVISOR = 16;
+  private static final int INDEX_DIVISOR = 12;
   private static final int MAX_READ_ATTEMPTS = 16;
   private static final int CELLS_PER_SCAN_STEP = 1024;
+  private static final int REENCODED_BYTES_PER_STEP = 16 << 10;
 
   /** Below this, huge pages would multiply the resident size of a small node. */
   private static final int HUGE_PAGE_THRESHOLD_BYTES = 512 << 10;
@@ -30,6 +31,8 @@ final class CachePartition {
   private final CacheIndex index;
   private final UncachedKeys uncachedKeys;
   private final EvictionPolicy policy;
+  private final CachedValue value;
+  private int reencodingOffset;
   private boolean awaitsHugePages;
   private boolean closed;
 
@@ -38,14 +41,17 @@ final class CachePartition {
       boolean hugePages,
       long hashSeed,
       AtomicLong changeSequence,
-      long maxVersion) {
+      long maxVersion,
+      SymbolTables tables,
+      ValueSampler sampler) {
     long tableBytes = sizeBytes / INDEX_DIVISOR & -NativeMemory.PAGE_BYTES;
     long recordBytes = (sizeBytes - tableBytes) & -NativeMemory.PAGE_BYTES;
     memory =
         NativeMemory.allocateMemory(
             2 * tableBytes + recordBytes + CacheRecords.MAX_TORN_RECORD_BYTES);
     recordMemory = memory.asSlice(2 * tableBytes);
-    records = new CacheRecords(recordMemory);
+    records = new CacheRecords(recordMemory, tables);
+    value = new CachedValue(tables, sampler);
     index = new CacheIndex(memory.asSlice(0, 2 * tableBytes));
     uncachedKeys = new UncachedKeys(changeSequence, maxVersion);
     policy = new EvictionPolicy(records, index, uncachedKeys, hashSeed, recordBytes);
@@ -119,7 +125,11 @@ final class CachePartition {
       }
     } else if (entry.getVersion() > records.getVersion(getRecord(position))) {
       diskWriter.accept(entry);
-      replaceRow(position, entry, updater);
+      long record = getRecord(position);
+      long history =
+          updater.updateHistory(
+              records.getVersion(record), records.getHistory(record), entry.getVersion());
+      replaceRow(position, entry, history);
     }
   }
 
@@ -169,12 +179,53 @@ final class CachePartition {
     return endOffset == cellCount ? -1 : endOffset;
   }
 
+  synchronized int getTableRowCount(int tableId) {
+    return records.getTableRowCount(tableId);
+  }
+
+  /**
+   * Returns false if a row has {@code tableId}, which must not be the current id. Otherwise makes
+   * every read in progress start again, since it may be at a released record with that id.
+   */
+  synchronized boolean releaseTable(int tableId) {
+    if (records.getTableRowCount(tableId) > 0) {
+      return false;
+    }
+    policy.advanceReuseEpoch();
+    return true;
+  }
+
+  /** Gives the current table to the rows with {@code tableId} in the next part of the index. */
+  synchronized void reencodeRows(int tableId) {
+    Row row = new Row();
+    byte[] keyBuffer = new byte[Limits.MAX_KEY_BYTES];
+    int decodedBytes = 0;
+    for (int step = 0;
+        step < CELLS_PER_SCAN_STEP && decodedBytes < REENCODED_BYTES_PER_STEP;
+        step++) {
+      reencodingOffset = (reencodingOffset + 1) % index.getCellCount();
+      int position = index.getCellCount() + reencodingOffset;
+      long cell = index.getCell(position);
+      long record = CacheIndex.getRecord(cell);
+      if (cell != CacheIndex.EMPTY_CELL && records.getTableId(record) == tableId) {
+        records.copyRow(record, row);
+        byte[] key = Arrays.copyOf(keyBuffer, records.copyKey(record, keyBuffer));
+        replaceRow(position, row.toEntry(key), row.writeHistory);
+        decodedBytes += row.valueLength;
+      }
+    }
+  }
+
   synchronized boolean hasRoom() {
     return policy.hasRoom();
   }
 
   synchronized int getRowCount() {
     return index.getRowCount();
+  }
+
+  synchronized int getCompressedRowCount() {
+    return closed ? 0 : index.getRowCount() - records.getTableRowCount(SymbolTables.NO_TABLE);
   }
 
   synchronized long getUsedBytes() {
@@ -258,7 +309,8 @@ final class CachePartition {
   }
 
   private boolean addRow(int hash, Entry entry, long history) {
-    int sizeBytes = CacheRecords.computeSize(entry);
+    value.encodeValue(entry.getValue());
+    int sizeBytes = CacheRecords.computeSize(entry, value);
     if (!policy.canHold(sizeBytes)) {
       return false;
     }
@@ -267,23 +319,21 @@ final class CachePartition {
       NativeMemory.requestHugePages(memory);
     }
     long record = policy.allocateRecord(sizeBytes, false);
-    records.createRecord(record, entry, history, 0);
+    records.createRecord(record, entry, value, history, 0);
     index.addCell(CacheIndex.packCell(hash, 0, record));
     return true;
   }
 
-  private void replaceRow(int position, Entry entry, HistoryUpdater updater) {
+  private void replaceRow(int position, Entry entry, long history) {
     long cell = index.getCell(position);
     int hash = CacheIndex.getHash(cell);
     long oldRecord = CacheIndex.getRecord(cell);
     int readMark = records.getReadMark(oldRecord);
-    long history =
-        updater.updateHistory(
-            records.getVersion(oldRecord), records.getHistory(oldRecord), entry.getVersion());
-    int sizeBytes = CacheRecords.computeSize(entry);
+    value.encodeValue(entry.getValue());
+    int sizeBytes = CacheRecords.computeSize(entry, value);
     int oldSizeBytes = records.getSize(oldRecord);
-    if (sizeBytes <= oldSizeBytes && sizeBytes > oldSizeBytes / 4) {
-      records.updateRecord(oldRecord, entry, history);
+    if (sizeBytes <= oldSizeBytes && sizeBytes > oldSizeBytes / 2) {
+      records.updateRecord(oldRecord, entry, value, history);
       return;
     }
     if (!policy.canHold(sizeBytes)) {
@@ -292,7 +342,7 @@ final class CachePartition {
       return;
     }
     long record = policy.allocateRecord(sizeBytes, policy.isAdmitted(oldRecord));
-    records.createRecord(record, entry, history, readMark);
+    records.createRecord(record, entry, value, history, readMark);
     long newCell = CacheIndex.packCell(hash, CacheIndex.getReadCount(cell), record);
     // The allocation may have moved or evicted the old record.
     int currentPosition = findKey(hash, entry.getKey());

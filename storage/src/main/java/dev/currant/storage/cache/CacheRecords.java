@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
-import dev.currant.core.spi.RowBody;
 import dev.currant.core.spi.RowHeader;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -17,9 +16,10 @@ import java.nio.ByteOrder;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The layout of cached rows in one partition's memory. A record is a 32-byte header, the key and
- * the {@link RowBody}, padded to 8 bytes. Its stamp is a sequence lock: odd while the record is
- * rewritten. Methods that write require the partition's lock, except {@link #writeReadMark}.
+ * The layout of cached rows in one partition's memory. A record is a 32-byte header, the key, a
+ * {@link RowHeader} unless the row is plain, and the {@link CachedValue}, padded to 8 bytes. Its
+ * stamp is a sequence lock: odd while the record is rewritten. Methods that write require the
+ * partition's lock, except {@link #writeReadMark}.
  */
 final class CacheRecords {
   static final int HEADER_BYTES = 32;
@@ -50,13 +50,38 @@ final class CacheRecords {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final MemorySegment memory;
+  private final SymbolTables tables;
+  private final int[] rowCountByTable = new int[SymbolTables.ID_COUNT];
 
-  CacheRecords(MemorySegment memory) {
+  CacheRecords(MemorySegment memory, SymbolTables tables) {
     this.memory = memory;
+    this.tables = tables;
   }
 
-  static int computeSize(Entry entry) {
-    return (HEADER_BYTES + entry.getKey().length + RowBody.computeSize(entry) + 7) & ~7;
+  static int computeSize(Entry entry, CachedValue value) {
+    int rowHeaderBytes =
+        entry.getAttributes().isPlain()
+            ? 0
+            : RowHeader.computeSize(RowHeader.computeFlags(entry.getAttributes()));
+    return (HEADER_BYTES + entry.getKey().length + rowHeaderBytes + value.getSizeBytes() + 7) & ~7;
+  }
+
+  static int getSize(MemorySegment memory, long record) {
+    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) >>> SLOT_BITS << 3;
+  }
+
+  int getTableId(long record) {
+    return CachedValue.getTableId(
+        memory.get(JAVA_INT, record + LENGTHS_OFFSET) >>> KEY_LENGTH_BITS);
+  }
+
+  int getTableRowCount(int tableId) {
+    return rowCountByTable[tableId];
+  }
+
+  /** Call this when a record leaves the index. */
+  void releaseTableReference(long record) {
+    rowCountByTable[getTableId(record)]--;
   }
 
   long getVersion(long record) {
@@ -72,7 +97,7 @@ final class CacheRecords {
   }
 
   int getSize(long record) {
-    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) >>> SLOT_BITS << 3;
+    return getSize(memory, record);
   }
 
   int getSlot(long record) {
@@ -114,7 +139,8 @@ final class CacheRecords {
     row.version = versionField & ~HAS_ROW_HEADER;
     row.writeHistory = getHistory(record);
     int lengths = memory.get(JAVA_INT, record + LENGTHS_OFFSET);
-    int valueLength = (lengths >>> KEY_LENGTH_BITS) - 1;
+    int descriptor = lengths >>> KEY_LENGTH_BITS;
+    int valueLength = CachedValue.getValueLength(descriptor);
     long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
     if ((versionField & HAS_ROW_HEADER) == 0) {
       row.clearAttributes();
@@ -123,8 +149,12 @@ final class CacheRecords {
     }
     if (valueLength == Row.NO_VALUE || valueLength > row.maxValueBytes) {
       row.valueLength = valueLength;
+    } else if (CachedValue.isCompressed(descriptor)) {
+      byte[] target = row.reserveValue(valueLength);
+      tables
+          .getTable(CachedValue.getTableId(descriptor))
+          .decodeValue(memory, valueStart, target, row.getValueOffset(), valueLength);
     } else {
-
       byte[] target = row.reserveValue(valueLength);
       MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
     }
@@ -146,27 +176,29 @@ final class CacheRecords {
   }
 
   /** Writes a record that no index entry refers to yet. */
-  void createRecord(long record, Entry entry, long history, int readMark) {
+  void createRecord(long record, Entry entry, CachedValue value, long history, int readMark) {
     byte[] key = entry.getKey();
-    int sizeAndSlot = computeSize(entry) >>> 3 << SLOT_BITS | entry.getSlot();
+    int sizeAndSlot = computeSize(entry, value) >>> 3 << SLOT_BITS | entry.getSlot();
     memory.set(JAVA_INT, record + SIZE_AND_SLOT_OFFSET, sizeAndSlot);
     MemorySegment.copy(key, 0, memory, JAVA_BYTE, record + HEADER_BYTES, key.length);
-    writeContent(record, entry, history);
+    writeContent(record, entry, value, history);
     int stamp = normalizeStamp(ThreadLocalRandom.current().nextInt());
     memory.set(JAVA_LONG, record + STAMP_AND_MARK_OFFSET, packStampAndMark(stamp, readMark));
   }
 
   /** Replaces the content of a record that is large enough for {@code entry}. */
-  void updateRecord(long record, Entry entry, long history) {
+  void updateRecord(long record, Entry entry, CachedValue value, long history) {
     long previous = (long) MEMORY_WORD.getAndAdd(memory, record + STAMP_AND_MARK_OFFSET, 1L);
     VarHandle.storeStoreFence();
-    writeContent(record, entry, history);
+    releaseTableReference(record);
+    writeContent(record, entry, value, history);
     long next = packStampAndMark(normalizeStamp((int) previous + 2), (int) (previous >>> 32));
     MEMORY_WORD.setRelease(memory, record + STAMP_AND_MARK_OFFSET, next);
   }
 
   void copyRecord(long source, long target, int sizeBytes) {
     MemorySegment.copy(memory, source, memory, target, sizeBytes);
+    rowCountByTable[getTableId(target)]++;
   }
 
   /** Writes only if the record still has the random {@code stamp} and {@code version}. */
@@ -178,25 +210,23 @@ final class CacheRecords {
     }
   }
 
-  private void writeContent(long record, Entry entry, long history) {
+  private void writeContent(long record, Entry entry, CachedValue value, long history) {
     int keyLength = entry.getKey().length;
-    byte[] value = entry.getValue();
-    int encodedLength = value == null ? 0 : value.length + 1;
     boolean isPlain = entry.getAttributes().isPlain();
     memory.set(
         JAVA_LONG, record + VERSION_OFFSET, entry.getVersion() | (isPlain ? 0 : HAS_ROW_HEADER));
     memory.set(JAVA_LONG, record + HISTORY_OFFSET, history);
-    memory.set(JAVA_INT, record + LENGTHS_OFFSET, encodedLength << KEY_LENGTH_BITS | keyLength);
+    memory.set(
+        JAVA_INT, record + LENGTHS_OFFSET, value.getDescriptor() << KEY_LENGTH_BITS | keyLength);
+    rowCountByTable[getTableId(record)]++;
     long valueStart = record + HEADER_BYTES + keyLength;
     if (!isPlain) {
       ByteBuffer header = ByteBuffer.allocate(RowHeader.MAX_BYTES);
-      RowHeader.writeHeader(entry.getAttributes(), value == null, header);
+      RowHeader.writeHeader(entry.getAttributes(), entry.getValue() == null, header);
       MemorySegment.copy(header.array(), 0, memory, JAVA_BYTE, valueStart, header.position());
       valueStart += header.position();
     }
-    if (value != null) {
-      MemorySegment.copy(value, 0, memory, JAVA_BYTE, valueStart, value.length);
-    }
+    MemorySegment.copy(value.getBytes(), 0, memory, JAVA_BYTE, valueStart, value.getSizeBytes());
   }
 
   private static int normalizeStamp(int stamp) {

@@ -93,6 +93,7 @@ final class EvictionPolicy {
   }
 
   void releaseRecord(long record) {
+    records.releaseTableReference(record);
     (isAdmitted(record) ? mainQueue : probationQueue).addLiveBytes(-records.getSize(record));
   }
 

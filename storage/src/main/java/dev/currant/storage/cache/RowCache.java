@@ -29,16 +29,21 @@ public final class RowCache implements AutoCloseable {
   private final long hashSeed = new SecureRandom().nextLong();
   private final AtomicLong changeSequence = new AtomicLong();
   private final CachePartition[] partitions;
+  private final TableSelector tableSelector;
 
   /** {@code maxVersion} is at least the version of every row on disk. */
   public RowCache(long sizeBytes, boolean hugePages, long maxVersion) {
     int count =
         Integer.highestOneBit(Math.clamp(sizeBytes / MIN_PARTITION_BYTES, 1, MAX_PARTITION_COUNT));
+    SymbolTables tables = new SymbolTables();
+    ValueSampler sampler = new ValueSampler();
     partitions = new CachePartition[count];
     for (int index = 0; index < count; index++) {
       partitions[index] =
-          new CachePartition(sizeBytes / count, hugePages, hashSeed, changeSequence, maxVersion);
+          new CachePartition(
+              sizeBytes / count, hugePages, hashSeed, changeSequence, maxVersion, tables, sampler);
     }
+    tableSelector = new TableSelector(tables, sampler, partitions);
   }
 
   /** Takes no lock and allocates nothing. May rarely miss a cached row that is being changed. */
@@ -127,6 +132,14 @@ public final class RowCache implements AutoCloseable {
     Arrays.stream(partitions).forEach(CachePartition::populateUpcomingPages);
   }
 
+  /**
+   * Adapts the compression of new rows to the recently cached values, which can take tens of
+   * milliseconds. Call it regularly from a background thread; nothing is compressed before that.
+   */
+  public synchronized void updateCompression() {
+    tableSelector.updateTables();
+  }
+
   /** Call this before rows up to {@code maxVersion} reach the disk without being installed. */
   public void beginImport(long maxVersion) {
     for (CachePartition partition : partitions) {
@@ -151,6 +164,10 @@ public final class RowCache implements AutoCloseable {
 
   public long getRowCount() {
     return Arrays.stream(partitions).mapToLong(CachePartition::getRowCount).sum();
+  }
+
+  public long getCompressedRowCount() {
+    return Arrays.stream(partitions).mapToLong(CachePartition::getCompressedRowCount).sum();
   }
 
   public long getUsedBytes() {

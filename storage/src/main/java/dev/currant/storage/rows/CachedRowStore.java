@@ -75,6 +75,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
         () -> {
           while (threads.sleepUnlessStopping(POPULATE_INTERVAL_NANOS)) {
             cache.populateUpcomingPages();
+            cache.updateCompression();
             estimatedRowCount = database.estimateRowCount();
           }
         });
@@ -280,6 +281,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   public void describeStatus(Map<String, String> status) {
     status.put("cache_rows", Long.toString(cache.getRowCount()));
+    status.put("cache_compressed_rows", Long.toString(cache.getCompressedRowCount()));
     status.put("cache_used_bytes", Long.toString(cache.getUsedBytes()));
     status.put("cache_warming", warmer.isWarming() ? "1" : "0");
     status.put("cache_disk_reads", Long.toString(loader.getDiskReadCount()));
