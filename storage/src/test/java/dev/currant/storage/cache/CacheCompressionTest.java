@@ -88,7 +88,9 @@ class CacheCompressionTest {
       long compressedCount = cache.getCompressedRowCount();
       firstVersions[schema] = lastVersion + 1;
       writeRows(schema, schema * 20, 20, VALUE_BYTES);
-      assertThat(cache.getCompressedRowCount()).as("schema %d", schema).isEqualTo(compressedCount + 20);
+      assertThat(cache.getCompressedRowCount())
+          .as("schema %d", schema)
+          .isEqualTo(compressedCount + 20);
     }
 
     Row row = new Row();
@@ -177,7 +179,8 @@ class CacheCompressionTest {
 
   private void writeRows(int schema, int firstKeyIndex, int rowCount, int valueBytes) {
     for (int index = firstKeyIndex; index < firstKeyIndex + rowCount; index++) {
-      installRow(new Entry(createKey(index), createValue(schema, index, valueBytes), ++lastVersion));
+      installRow(
+          new Entry(createKey(index), createValue(schema, index, valueBytes), ++lastVersion));
     }
   }
 

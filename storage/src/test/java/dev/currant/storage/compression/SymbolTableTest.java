@@ -100,7 +100,8 @@ class SymbolTableTest {
   }
 
   private SymbolTable trainTable(List<byte[]> words) {
-    return SymbolTrainer.trainTable(Stream.generate(() -> joinWords(words, 200)).limit(50).toList());
+    return SymbolTrainer.trainTable(
+        Stream.generate(() -> joinWords(words, 200)).limit(50).toList());
   }
 
   private byte[] joinWords(List<byte[]> words, int length) {

@@ -3,7 +3,6 @@ package dev.currant.bench.load;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.Slots;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -12,8 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys and values of one run. A value starts with its write id and its run id, and the rest is
- * a function of those and the key, so that a reader can verify every byte. Thread-safe.
+ * The keys and values of one run. A value contains its write id and its run id, and the rest is a
+ * function of those and the key, so that a reader can verify every byte. Thread-safe.
  */
 public final class Dataset {
   private static final int KEY_BYTES = 16;
@@ -22,6 +21,7 @@ public final class Dataset {
 
   private final long salt;
   private final Scenario.Catalog catalog;
+  private final ValueGenerator valueGenerator;
   private final int[] shardBySlot;
   private final Writer writer;
   private final AtomicInteger nextWriteId;
@@ -43,6 +43,11 @@ public final class Dataset {
   public Dataset(long salt, Scenario.Catalog catalog, int[] shardBySlot, Writer writer) {
     this.salt = salt;
     this.catalog = catalog;
+    this.valueGenerator =
+        switch (catalog.valueFormat()) {
+          case RANDOM -> new RandomValues();
+          case JSON -> new JsonOffers();
+        };
     this.shardBySlot = shardBySlot;
     this.writer = writer;
     this.nextWriteId = new AtomicInteger(writer.processIndex());
@@ -106,7 +111,7 @@ public final class Dataset {
     if (value == null) {
       return ReadRecord.MISSING_VALUE;
     }
-    long header = value.length < Long.BYTES ? -1 : ByteBuffer.wrap(value).getLong();
+    long header = valueGenerator.readHeader(value);
     int writeId = (int) (header >> 32);
     int runId = (int) header;
     if (writeId < 0 || !Arrays.equals(value, createValue(keyIndex, writeId, runId))) {
@@ -118,11 +123,8 @@ public final class Dataset {
   private byte[] createValue(int keyIndex, int writeId, int runId) {
     SplittableRandom random =
         new SplittableRandom((salt + runId * ODD_MULTIPLIER) ^ ((long) keyIndex << 32 | writeId));
-    byte[] value = new byte[random.nextInt(catalog.minValueBytes(), catalog.maxValueBytes() + 1)];
-    ByteBuffer buffer = ByteBuffer.wrap(value).putInt(writeId).putInt(runId);
-    while (buffer.remaining() >= Long.BYTES) {
-      buffer.putLong(random.nextLong());
-    }
-    return value;
+    int length = random.nextInt(catalog.minValueBytes(), catalog.maxValueBytes() + 1);
+    long header = ((long) writeId << 32) | Integer.toUnsignedLong(runId);
+    return valueGenerator.createValue(header, length, random);
   }
 }

@@ -40,7 +40,8 @@ public record Scenario(
   public static final int DEFAULT_BASE_PORT = 8400;
 
   /** The keys that are written before the warm-up. A key's index is its popularity rank. */
-  public record Catalog(int keyCount, int minValueBytes, int maxValueBytes) {}
+  public record Catalog(
+      int keyCount, int minValueBytes, int maxValueBytes, ValueFormat valueFormat) {}
 
   public List<Traffic> listTraffic(Traffic.Kind kind) {
     return traffic.stream().filter(entry -> entry.kind() == kind).toList();

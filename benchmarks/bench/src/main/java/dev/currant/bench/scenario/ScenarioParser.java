@@ -153,8 +153,9 @@ public final class ScenarioParser {
   }
 
   private static Scenario.Catalog parseCatalog(Fields fields) {
+    ValueFormat format = fields.getOptionalConstant("value_format", ValueFormat.RANDOM);
     int minValueBytes =
-        fields.getInteger("min_value_bytes", 100, Long.BYTES, Limits.MAX_VALUE_BYTES);
+        fields.getInteger("min_value_bytes", 100, format.minValueBytes, Limits.MAX_VALUE_BYTES);
     var catalog =
         new Scenario.Catalog(
             fields.getInteger("keys", 1_000_000, 1, MAX_KEY_COUNT),
@@ -163,7 +164,8 @@ public final class ScenarioParser {
                 "max_value_bytes",
                 Math.max(300, minValueBytes),
                 minValueBytes,
-                Limits.MAX_VALUE_BYTES));
+                Limits.MAX_VALUE_BYTES),
+            format);
     fields.rejectUnknownFields();
     return catalog;
   }
