@@ -37,6 +37,11 @@ final class WarmUpTraffic {
   /** Takes many datagrams. */
   private static final int MAX_LARGE_VALUE_BYTES = 64 << 10;
 
+  /** Together they exceed the MiB of values from which the row cache trains a symbol table. */
+  private static final int TRAINING_VALUE_COUNT = 640;
+
+  private static final int TRAINING_VALUE_BYTES = 2048;
+
   private static final int PAGE_KEY_COUNT = 20;
   private static final int MAX_COMMANDS_PER_ROUND = 16;
 
@@ -72,6 +77,7 @@ final class WarmUpTraffic {
         sockets.getLast().setSoTimeout(READ_TIMEOUT_MILLIS);
       }
       waitUntilServing(sockets.getFirst());
+      sendTrainingValues(writeSocket);
       long commandCount = 0;
       long startNanos = System.nanoTime();
       while (needsMoreTraffic(commandCount, System.nanoTime() - startNanos)) {
@@ -95,6 +101,13 @@ final class WarmUpTraffic {
   static boolean needsMoreTraffic(long commandCount, long elapsedNanos) {
     return elapsedNanos
         < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS);
+  }
+
+  private void sendTrainingValues(Socket socket) throws IOException {
+    for (int index = 0; index < TRAINING_VALUE_COUNT; index++) {
+      addCommand(List.of("SET", formatKey(KEY_COUNT + index), "v".repeat(TRAINING_VALUE_BYTES)));
+    }
+    sendWithoutWaiting(socket);
   }
 
   /** Waiting for the replies would delay the next round. */
@@ -190,9 +203,11 @@ final class WarmUpTraffic {
     command.add("BULK");
   }
 
+  /** The training values have no digits, so some values need escape codes or do not compress. */
   private String createValue() {
-    return "v"
-        .repeat(random.nextInt(random.nextInt(100) == 0 ? MAX_LARGE_VALUE_BYTES : MAX_VALUE_BYTES));
+    int length = random.nextInt(random.nextInt(100) == 0 ? MAX_LARGE_VALUE_BYTES : MAX_VALUE_BYTES);
+    return "0123456789".repeat(random.nextInt(4) == 0 ? random.nextInt(1, 4) : 0)
+        + "v".repeat(length);
   }
 
   /** Includes one hot key, whose writes overlap, and keys that miss the row cache. */

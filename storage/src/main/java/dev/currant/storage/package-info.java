@@ -43,9 +43,9 @@
  * <h2>INFO fields</h2>
  *
  * <ul>
- *   <li>{@code cache_rows}, {@code cache_used_bytes}, {@code cache_warming}, {@code
- *       cache_disk_reads}: The cache's content, whether it is being filled, and misses that read
- *       RocksDB.
+ *   <li>{@code cache_rows}, {@code cache_compressed_rows}, {@code cache_used_bytes}, {@code
+ *       cache_warming}, {@code cache_disk_reads}: The cache's content, whether it is being filled,
+ *       and misses that read RocksDB.
  *   <li>{@code store_unwritten_bytes}: Rows that wait for RocksDB.
  *   <li>{@code bulk_limit_mb_per_s}: The rate at which this node currently admits batches.
  *   <li>{@code log_bytes}, {@code log_segments}, {@code log_flushes}, {@code log_flush_micros}: The

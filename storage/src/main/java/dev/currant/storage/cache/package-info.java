@@ -6,7 +6,10 @@
  *
  * <ul>
  *   <li>A row costs a 32-byte header, padding to 8 bytes, and 10 to 27 bytes of index. The index
- *       takes at most a sixteenth of the cache, which limits it to one row per 160 bytes.
+ *       takes at most a twelfth of the cache, which limits it to one row per 120 bytes.
+ *   <li>A value of 16 bytes to 8 KiB is compressed if that saves a quarter. {@code TableSelector}
+ *       trains at most 63 symbol tables, each of 80 KiB of heap, on the values that enter the
+ *       cache.
  *   <li>Written rows enter the cache without a disk read. After a start or a snapshot, background
  *       threads fill it from RocksDB. If the database exceeds half of the cache, they also load the
  *       keys that the donor's clients read, up to 1/32 of the cache.
