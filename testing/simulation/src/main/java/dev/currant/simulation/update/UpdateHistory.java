@@ -24,12 +24,14 @@ final class UpdateHistory {
 
   private final SimulationContext context;
   private final KeySpace keySpace;
+  private final boolean startsUnfinalized;
   private final UpdateCheck check = new UpdateCheck();
   private final List<Request> requests = new ArrayList<>();
   private int openRequestCount;
   private int sessionCount;
 
-  UpdateHistory(SimulationContext context, KeySpace keySpace) {
+  UpdateHistory(SimulationContext context, KeySpace keySpace, boolean startsUnfinalized) {
+    this.startsUnfinalized = startsUnfinalized;
     this.context = context;
     this.keySpace = keySpace;
   }
@@ -108,7 +110,8 @@ final class UpdateHistory {
     void recordError(String message) {
       String code = message.split(" ", 2)[0];
       context.trace().logLine(this + " got " + message);
-      if (!DEFINITE_ERRORS.contains(code) && !INDEFINITE_ERRORS.contains(code)) {
+      boolean awaitsUpgrade = startsUnfinalized && message.matches("ERR .*finalize-upgrade.*");
+      if (!awaitsUpgrade && !DEFINITE_ERRORS.contains(code) && !INDEFINITE_ERRORS.contains(code)) {
         throw new Violation("UPDATE_ERROR", this + " got " + message);
       }
       boolean mayApply = kind != Kind.ESTIMATED_READ && INDEFINITE_ERRORS.contains(code);
