@@ -70,7 +70,8 @@ public final class EntryTable {
   /** Counts the gating entries with {@link InFlightEntry#gateAdvanced}. */
   private final AtomicInteger advancedCount = new AtomicInteger();
 
-  private final AtomicInteger pendingBatchCount = new AtomicInteger();
+  /** Counts the pending entries with {@link InFlightEntry#isUncovered}. */
+  private final AtomicInteger uncoveredCount = new AtomicInteger();
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
 
@@ -136,11 +137,11 @@ public final class EntryTable {
 
   /**
    * Returns whether an entry pending in {@code slot} can have been settled at another copy before
-   * {@code cutoffNanos}. It lacks a vote here, which follows its voter's last promise. No promise
-   * covers a batch, since a quorum read can commit one row with votes of its own. Thread-safe.
+   * {@code cutoffNanos}. It lacks a vote here, which follows its voter's last promise. That does
+   * not hold for an {@linkplain InFlightEntry#isUncovered uncovered} entry. Thread-safe.
    */
   public boolean mayHaveSettledEntry(int slot, long cutoffNanos) {
-    return (unvotedBaseGateNanos < cutoffNanos || pendingBatchCount.get() > 0)
+    return (unvotedBaseGateNanos < cutoffNanos || uncoveredCount.get() > 0)
         && isSlotPending(slot);
   }
 
@@ -151,14 +152,14 @@ public final class EntryTable {
   public List<InFlightEntry> listSettledPending(
       byte @Nullable [] key, long cutoffNanos, Predicate<InFlightEntry> dueFilter) {
     boolean isCovered = unvotedBaseGateNanos >= cutoffNanos;
-    if (isCovered && pendingBatchCount.get() == 0) {
+    if (isCovered && uncoveredCount.get() == 0) {
       return List.of();
     }
     Predicate<InFlightEntry> isSent =
         inFlight ->
             !inFlight.isUnflushedOwnWrite()
                 && getWithheldGateNanos(inFlight) < cutoffNanos
-                && (!isCovered || inFlight.payload instanceof EntryBatch)
+                && (!isCovered || inFlight.isUncovered)
                 && dueFilter.test(inFlight);
     return key == null
         ? listPendingEntries().stream().filter(isSent).toList()
@@ -405,7 +406,7 @@ public final class EntryTable {
     pendingListener.accept(payload);
     pendingBytes += payload.getSizeBytes();
     if (payload instanceof EntryBatch) {
-      pendingBatchCount.incrementAndGet();
+      markUncovered(inFlight);
     }
     return inFlight;
   }
@@ -428,6 +429,13 @@ public final class EntryTable {
     return inFlight;
   }
 
+  void markUncovered(InFlightEntry inFlight) {
+    if (!inFlight.visible && !inFlight.isUncovered) {
+      inFlight.isUncovered = true;
+      uncoveredCount.incrementAndGet();
+    }
+  }
+
   void advanceGate(InFlightEntry inFlight, long gateNanos) {
     if (inFlight.gating && !inFlight.visible) {
       inFlight.gateNanos = Math.min(inFlight.gateNanos, gateNanos);
@@ -447,8 +455,8 @@ public final class EntryTable {
         getPendingCount() > 0 || pendingBytes == 0,
         "an entry releases the bytes that it was charged",
         inFlight.version);
-    if (payload instanceof EntryBatch) {
-      pendingBatchCount.decrementAndGet();
+    if (inFlight.isUncovered) {
+      uncoveredCount.decrementAndGet();
     }
     if (inFlight.gating) {
       if (inFlight.gateAdvanced) {

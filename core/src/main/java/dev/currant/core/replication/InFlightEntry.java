@@ -59,6 +59,12 @@ public final class InFlightEntry {
    */
   boolean lacksCastVotes;
 
+  /**
+   * Whether the entry can be committed elsewhere with votes that no watermark covers: those of a
+   * quorum read for one row of a batch, or that of a voter's earlier incarnation.
+   */
+  boolean isUncovered;
+
   /** Whether the entry arrived below a {@linkplain KeyReservations reservation} of its key. */
   boolean conflicting;
 

@@ -263,6 +263,7 @@ public final class Replicator {
     }
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
+      table.markUncovered(inFlight);
       if (inFlight.dueTime != null) {
         inFlight.dueTime.voidVote(voterIndex);
       }

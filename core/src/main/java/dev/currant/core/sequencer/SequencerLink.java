@@ -34,8 +34,9 @@ final class SequencerLink {
         && SequencerSelector.isLive(currentPeer, nowNanos);
   }
 
-  boolean isFull() {
-    return outgoing.getUnsentBytes()
+  /** The results, replies and receipts of the attempts need the rest of the streams' buffers. */
+  boolean isFull(int streamBufferBytes) {
+    return outgoing.getBufferedBytes() > streamBufferBytes / 8 || outgoing.getUnsentBytes()
         > peer.pacer.getBytesPerSecond() * MAX_BACKLOG_NANOS / Times.SECOND;
   }
 }

@@ -208,7 +208,7 @@ public final class UpdateCoordinator {
     SequencerLink link = links[sequencerIndex];
     while (!unsentRequests.isEmpty()) {
       UpdateRequest request = unsentRequests.element();
-      boolean isFull = link != null && link.isFull();
+      boolean isFull = link != null && link.isFull(local.config.streamBufferBytes());
       if (isFull && !request.isPastHalfDeadline(nowNanos)) {
         return;
       }

@@ -1,5 +1,7 @@
 package dev.currant.simulation.client;
 
+import dev.currant.core.update.UpdateReply;
+import dev.currant.core.update.Update;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
@@ -35,6 +37,16 @@ class BoundedRequest implements Request {
   @Override
   public long getClientClockNanos() {
     return call.clientClockNanos;
+  }
+
+  @Override
+  public @Nullable Update getUpdate() {
+    return call.getUpdate();
+  }
+
+  @Override
+  public void receiveUpdateReply(UpdateReply reply) {
+    call.receiveUpdateReply(reply);
   }
 
   @Override

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** One client per region. They send calls, merge session tokens and record the history. */
 public final class Clients {
   private static final long REROUTE_DELAY_NANOS = Durations.MILLISECOND;
+
+  /** Two attempts, each of five round trips. */
+  private static final int MAX_UPDATE_HOP_COUNT = 20;
+
   private static final long MAX_REROUTE_NANOS = 5 * Durations.SECOND;
 
   private final Shard shard;
@@ -151,8 +155,9 @@ public final class Clients {
       }
     }
     boolean isCounted =
-        call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS
+        hasCountedTimeout(call)
             && !isBackfillAfterPurge(call)
+            && !mayFollowSequencerChange(call)
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
       availabilityCheck.countSuccess(computeShardMask(call), call.nodeIndex, call.sentNanos);
@@ -163,6 +168,23 @@ public final class Clients {
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
     context.events().scheduleAfter(delayNanos, () -> finishCall(call));
+  }
+
+  /** Between distant regions, the round trips of an update can exceed the default timeout. */
+  private boolean hasCountedTimeout(Call call) {
+    if (call.condition == null) {
+      return call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS;
+    }
+    long longestDelayNanos = Arrays.stream(shard.getScenario().delayNanos).flatMapToLong(Arrays::stream).max().orElseThrow();
+    return call.timeoutNanos >= Math.max(Call.DEFAULT_TIMEOUT_NANOS, MAX_UPDATE_HOP_COUNT * (longestDelayNanos + shard.getScenario().heartbeatNanos));
+  }
+
+  /** A fault outside a healthy quorum can change the sequencer, which may make an outcome unknown at once. */
+  private boolean mayFollowSequencerChange(Call call) {
+    return call.errorCode == ErrorCode.UNKNOWN
+        && hasUpdatedKey(call)
+        && context.getNowNanos() - call.sentNanos < call.timeoutNanos
+        && !availabilityCheck.wereAllVotersHealthy(call.sentNanos);
   }
 
   /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */

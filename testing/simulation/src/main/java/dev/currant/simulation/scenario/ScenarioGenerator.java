@@ -34,6 +34,8 @@ public final class ScenarioGenerator {
   private static final double TOKENLESS_READ_PROBABILITY = 0.8;
   private static final double BUSY_PROBABILITY = 0.2;
   private static final double UPDATE_PROBABILITY = 0.5;
+  private static final double COMPETING_SEQUENCER_PROBABILITY = 0.5;
+  private static final long COMPETING_SEQUENCER_END_NANOS = 6 * SECOND;
   private static final double CONDITIONAL_WRITE_PROBABILITY = 0.25;
   private static final int CONDITIONAL_KEY_COUNT = 256;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
@@ -127,15 +129,20 @@ public final class ScenarioGenerator {
       generator.scenario.keyCount += CONDITIONAL_KEY_COUNT;
     }
     if (generator.choices.drawBoolean(UPDATE_PROBABILITY)) {
-      generator.scenario.updateTraffic =
-          new UpdateTraffic(
-              generator.choices.drawInt(1, 12),
-              generator.choices.drawOneOf(30, 100, 250),
-              generator.choices.drawOneOf(0, 0.05, 0.2, 0.5));
+      generator.drawUpdates();
     }
     generator.scenario.stepsWallClockAfterSuspends = generator.choices.drawBoolean(0.5);
     generator.scenario.drawUpgrade(generator.choices);
     return generator.scenario;
+  }
+
+  private void drawUpdates() {
+    scenario.updateTraffic = new UpdateTraffic(choices.drawInt(1, 12), choices.drawOneOf(30, 100, 250), choices.drawOneOf(0, 0.05, 0.2, 0.5));
+    if (scenario.replicaCount > 2 && !hasCatalog && choices.drawBoolean(COMPETING_SEQUENCER_PROBABILITY)) {
+      new FaultGenerator(choices, scenario).addCompetingSequencers(COMPETING_SEQUENCER_END_NANOS);
+      scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
+      scenario.trafficPhases.add(new TrafficPhase(0, computeTrafficEndNanos(), 10, 10, 0, /* keyCount= */ 1, 0, 0, 0));
+    }
   }
 
   private void drawReplicaSettings() {

@@ -1,5 +1,6 @@
 package dev.currant.simulation.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.currant.simulation.node.ScriptedCounter.SEQUENCER_INDEX;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,11 +39,12 @@ class ReservationTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void discardsWriteBelowACommittedResult(GrantorFault fault) {
+  @CsvSource({"NONE, 0", "NONE, 2500", "RESTART, 500", "EMPTY_DISK, 500"})
+  void discardsWriteBelowACommittedResult(GrantorFault fault, long delayMillis) {
     CompletableFuture<Long> write = counter.startPendingSet(WRITER_INDEX, 100);
     shard.changeLinksFrom(WRITER_INDEX, link -> link.cutCount++);
     assertThat(shard.awaitSuccess(counter.startIncrement(SEQUENCER_INDEX, 1)).number()).isOne();
+    shard.runFor(delayMillis);
 
     injectFault(fault);
     shard.getLink(WRITER_INDEX, GRANTOR_INDEX).cutCount--;
