@@ -55,6 +55,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Write order without clocks](write-order.md)
 - [Due times for reads without a token](due-times.md)
 - [Key reservations](key-reservations.md)
+- [Atomic updates in the core](atomic-updates.md)
 - [Write admission](write-admission.md)
 - [Pacing ordinary writes](write-pacing.md)
 - [CPU time of the replica and log threads](cpu-time.md)

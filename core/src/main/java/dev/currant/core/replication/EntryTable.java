@@ -72,6 +72,7 @@ public final class EntryTable {
 
   /** Counts the pending entries with {@link InFlightEntry#isUncovered}. */
   private final AtomicInteger uncoveredCount = new AtomicInteger();
+
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
 
@@ -141,8 +142,7 @@ public final class EntryTable {
    * not hold for an {@linkplain InFlightEntry#isUncovered uncovered} entry. Thread-safe.
    */
   public boolean mayHaveSettledEntry(int slot, long cutoffNanos) {
-    return (unvotedBaseGateNanos < cutoffNanos || uncoveredCount.get() > 0)
-        && isSlotPending(slot);
+    return (unvotedBaseGateNanos < cutoffNanos || uncoveredCount.get() > 0) && isSlotPending(slot);
   }
 
   /**

@@ -36,7 +36,8 @@ final class SequencerLink {
 
   /** The results, replies and receipts of the attempts need the rest of the streams' buffers. */
   boolean isFull(int streamBufferBytes) {
-    return outgoing.getBufferedBytes() > streamBufferBytes / 8 || outgoing.getUnsentBytes()
-        > peer.pacer.getBytesPerSecond() * MAX_BACKLOG_NANOS / Times.SECOND;
+    return outgoing.getBufferedBytes() > streamBufferBytes / 8
+        || outgoing.getUnsentBytes()
+            > peer.pacer.getBytesPerSecond() * MAX_BACKLOG_NANOS / Times.SECOND;
   }
 }

@@ -129,11 +129,16 @@ public final class AvailabilityCheck {
     return true;
   }
 
-  /** Returns whether every quorum of voters would make a request from {@code sentNanos} eligible. */
+  /**
+   * Returns whether every quorum of voters would make a request from {@code sentNanos} eligible.
+   */
   public boolean wereAllVotersHealthy(long sentNanos) {
     return Arrays.stream(quorumMasks)
         .filter(mask -> mask >> shard.getScenario().replicaCount == 0)
-        .allMatch(mask -> Arrays.stream(quorumHealthySinceNanos).allMatch(sinceNanos -> sinceNanos[mask] <= sentNanos - SETTLE_NANOS));
+        .allMatch(
+            mask ->
+                Arrays.stream(quorumHealthySinceNanos)
+                    .allMatch(sinceNanos -> sinceNanos[mask] <= sentNanos - SETTLE_NANOS));
   }
 
   /** Overlapping throttles add up, and can delay one flush for longer than the settle time. */

@@ -76,7 +76,9 @@ public final class UpdateCheck {
   private final Map<Integer, List<Operation>> operationsByKey = new TreeMap<>();
 
   public void addOperation(Operation operation) {
-    if (operation.kind == Kind.UPDATE && operation.effect == Effect.APPLIED && operation.observedId == NO_OBSERVATION) {
+    if (operation.kind == Kind.UPDATE
+        && operation.effect == Effect.APPLIED
+        && operation.observedId == NO_OBSERVATION) {
       throw new IllegalArgumentException(operation + " lacks the value that it found");
     }
     operationsByKey.computeIfAbsent(operation.keyIndex, _ -> new ArrayList<>()).add(operation);

@@ -1,9 +1,9 @@
 package dev.currant.simulation.client;
 
-import dev.currant.core.update.UpdateReply;
-import dev.currant.core.update.Update;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.WriteFence;
 import dev.currant.simulation.node.Request;

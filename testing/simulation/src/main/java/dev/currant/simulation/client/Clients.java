@@ -175,11 +175,21 @@ public final class Clients {
     if (call.condition == null) {
       return call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS;
     }
-    long longestDelayNanos = Arrays.stream(shard.getScenario().delayNanos).flatMapToLong(Arrays::stream).max().orElseThrow();
-    return call.timeoutNanos >= Math.max(Call.DEFAULT_TIMEOUT_NANOS, MAX_UPDATE_HOP_COUNT * (longestDelayNanos + shard.getScenario().heartbeatNanos));
+    long longestDelayNanos =
+        Arrays.stream(shard.getScenario().delayNanos)
+            .flatMapToLong(Arrays::stream)
+            .max()
+            .orElseThrow();
+    return call.timeoutNanos
+        >= Math.max(
+            Call.DEFAULT_TIMEOUT_NANOS,
+            MAX_UPDATE_HOP_COUNT * (longestDelayNanos + shard.getScenario().heartbeatNanos));
   }
 
-  /** A fault outside a healthy quorum can change the sequencer, which may make an outcome unknown at once. */
+  /**
+   * A fault outside a healthy quorum can change the sequencer, which may make an outcome unknown at
+   * once.
+   */
   private boolean mayFollowSequencerChange(Call call) {
     return call.errorCode == ErrorCode.UNKNOWN
         && hasUpdatedKey(call)

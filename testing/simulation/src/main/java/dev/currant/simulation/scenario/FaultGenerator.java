@@ -1,11 +1,11 @@
 package dev.currant.simulation.scenario;
 
-import java.util.stream.Stream;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Draws the faults of a scenario. Each seed enables only some kinds, so that rare combinations are
@@ -100,12 +100,30 @@ final class FaultGenerator {
    * writes, reservations and results arrive late.
    */
   void addCompetingSequencers(long endNanos) {
-    List<FaultKind> kinds = Stream.of(FaultKind.ONE_WAY_CUT, FaultKind.ONE_WAY_CUT, FaultKind.PARTITION, FaultKind.ONE_WAY_SLOW_LINK, FaultKind.THROTTLED_DISK).filter(this::isAllowed).toList();
+    List<FaultKind> kinds =
+        Stream.of(
+                FaultKind.ONE_WAY_CUT,
+                FaultKind.ONE_WAY_CUT,
+                FaultKind.PARTITION,
+                FaultKind.ONE_WAY_SLOW_LINK,
+                FaultKind.THROTTLED_DISK)
+            .filter(this::isAllowed)
+            .toList();
     double restartProbability = choices.drawOneOf(0, 0.05, 0.15);
-    long maxIntervalNanos = (long) (choices.drawOneOf(1, 2, 4) * SECOND) / (scenario.replicaCount * scenario.replicaCount / 2);
-    for (long startNanos = SECOND / 2; startNanos < endNanos; startNanos += choices.drawLong(0, maxIntervalNanos)) {
-      long durationNanos = Math.min(endNanos - startNanos, choices.drawLong(50 * MILLISECOND, 800 * MILLISECOND));
-      scenario.faults.add(createFault(choices.drawElement(kinds), startNanos, durationNanos, choices.drawInt(0, scenario.replicaCount - 1)));
+    long maxIntervalNanos =
+        (long) (choices.drawOneOf(1, 2, 4) * SECOND)
+            / (scenario.replicaCount * scenario.replicaCount / 2);
+    for (long startNanos = SECOND / 2;
+        startNanos < endNanos;
+        startNanos += choices.drawLong(0, maxIntervalNanos)) {
+      long durationNanos =
+          Math.min(endNanos - startNanos, choices.drawLong(50 * MILLISECOND, 800 * MILLISECOND));
+      scenario.faults.add(
+          createFault(
+              choices.drawElement(kinds),
+              startNanos,
+              durationNanos,
+              choices.drawInt(0, scenario.replicaCount - 1)));
       if (choices.drawBoolean(restartProbability)) {
         addQuickRestart(startNanos + durationNanos / 2);
       }

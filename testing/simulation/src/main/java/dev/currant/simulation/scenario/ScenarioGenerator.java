@@ -137,11 +137,18 @@ public final class ScenarioGenerator {
   }
 
   private void drawUpdates() {
-    scenario.updateTraffic = new UpdateTraffic(choices.drawInt(1, 12), choices.drawOneOf(30, 100, 250), choices.drawOneOf(0, 0.05, 0.2, 0.5));
-    if (scenario.replicaCount > 2 && !hasCatalog && choices.drawBoolean(COMPETING_SEQUENCER_PROBABILITY)) {
+    scenario.updateTraffic =
+        new UpdateTraffic(
+            choices.drawInt(1, 12),
+            choices.drawOneOf(30, 100, 250),
+            choices.drawOneOf(0, 0.05, 0.2, 0.5));
+    if (scenario.replicaCount > 2
+        && !hasCatalog
+        && choices.drawBoolean(COMPETING_SEQUENCER_PROBABILITY)) {
       new FaultGenerator(choices, scenario).addCompetingSequencers(COMPETING_SEQUENCER_END_NANOS);
       scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
-      scenario.trafficPhases.add(new TrafficPhase(0, computeTrafficEndNanos(), 10, 10, 0, /* keyCount= */ 1, 0, 0, 0));
+      scenario.trafficPhases.add(
+          new TrafficPhase(0, computeTrafficEndNanos(), 10, 10, 0, /* keyCount= */ 1, 0, 0, 0));
     }
   }
 

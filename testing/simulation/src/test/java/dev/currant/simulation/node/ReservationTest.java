@@ -1,6 +1,5 @@
 package dev.currant.simulation.node;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.currant.simulation.node.ScriptedCounter.SEQUENCER_INDEX;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.currant.simulation.storage.Disk;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
