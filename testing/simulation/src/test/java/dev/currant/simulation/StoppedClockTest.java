@@ -24,6 +24,7 @@ class StoppedClockTest {
   private static final int STOPPED_NODE = 2;
   private static final long STOP_START_NANOS = 3 * SECOND;
 
+  private long seed = 1;
   private Scenario scenario;
 
   @BeforeEach
@@ -33,7 +34,7 @@ class StoppedClockTest {
   }
 
   private void configureScenario(int replicaCount, int writeQuorum) {
-    scenario = new Scenario(1, replicaCount, writeQuorum);
+    scenario = new Scenario(seed, replicaCount, writeQuorum);
     scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
     scenario.keyCount = 20;
     scenario.confidences = List.of(1.0);
@@ -203,15 +204,23 @@ class StoppedClockTest {
   /** Only a connection whose clock sample is confirmed gets a lease. */
   @Test
   void silentPeerDoesNotPreventConfirmation() {
-    scenario.cachedCallsPerSecond = 3000;
-    scenario.confidences = List.of(0.999);
-    scenario.reconnectProbability = 0.002;
-    long healthyHitCount =
-        Simulation.runScenario(scenario, null).getDynamicReadCount(ReadPath.LEASE);
-    scenario.faults.add(new Fault(FaultKind.PARTITION, SECOND, 7 * SECOND, 0, 0, 1));
+    long healthyHitCount = 0;
+    long partitionedHitCount = 0;
+    for (seed = 1; seed <= 3; seed++) {
+      configureThreeReplicas();
+      scenario.cachedCallsPerSecond = 3000;
+      scenario.confidences = List.of(0.999);
+      scenario.reconnectProbability = 0.002;
+      healthyHitCount += countLeaseHits();
+      scenario.faults.add(new Fault(FaultKind.PARTITION, SECOND, 7 * SECOND, 0, 0, 1));
+      partitionedHitCount += countLeaseHits();
+    }
 
-    assertThat(Simulation.runScenario(scenario, null).getDynamicReadCount(ReadPath.LEASE))
-        .isGreaterThan(healthyHitCount / 2);
+    assertThat(partitionedHitCount).isGreaterThan(healthyHitCount / 2);
+  }
+
+  private long countLeaseHits() {
+    return Simulation.runScenario(scenario, null).getDynamicReadCount(ReadPath.LEASE);
   }
 
   private void stopClockFor(long durationNanos) {
