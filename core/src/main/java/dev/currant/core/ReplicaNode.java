@@ -120,7 +120,8 @@ public final class ReplicaNode implements Replica {
 
   private long pollWritesAndUpdates(long nowNanos) {
     parts.replicator.voterRules.pollRules(parts.updates::requestRewrite, nowNanos);
-    long nextNanos = parts.updates.pollUpdates(nowNanos);
+    long nextNanos = parts.sweeper.sweepDeadlines(nowNanos);
+    nextNanos = Math.min(nextNanos, parts.updates.pollUpdates(nowNanos));
     nextNanos = Math.min(nextNanos, parts.sequencer.startBatches(nowNanos));
     nextNanos = Math.min(nextNanos, parts.writes.pollWrites(nowNanos));
     parts.sequencer.reserveBatches(nowNanos);

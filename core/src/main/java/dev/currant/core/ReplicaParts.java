@@ -29,6 +29,7 @@ import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.StagedBatches;
 import dev.currant.core.replication.VotePublisher;
 import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.core.sequencer.ExpirySweeper;
 import dev.currant.core.sequencer.Sequencer;
 import dev.currant.core.sequencer.SequencerSelector;
 import dev.currant.core.sequencer.UpdateCoordinator;
@@ -63,6 +64,7 @@ final class ReplicaParts {
   final SequencerSelector sequencerSelector;
   final Sequencer sequencer;
   final UpdateCoordinator updates;
+  final ExpirySweeper sweeper;
   final ReadCoordinator reads;
   final ReaderFactory readers;
   final HeartbeatPolicy heartbeats;
@@ -102,7 +104,7 @@ final class ReplicaParts {
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
     reads = new ReadCoordinator(local, peers, table, gate, quorumReads, this::requiresDiskFailover);
-    readers = new ReaderFactory(local, table, gate, reads, estimator);
+    readers = new ReaderFactory(local, table, gate, reads, estimator, this::requestExpiry);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     ReplicaReader reader = readers.createReader(local::executeUnlessStopped);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer, reader);
@@ -111,8 +113,14 @@ final class ReplicaParts {
     updates =
         new UpdateCoordinator(
             local, peers, replicator, writes, sequencerSelector, sequencer, reader);
+    sweeper = new ExpirySweeper(local, peers, updates);
+    local.installationListener = sweeper::observeInstallation;
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip, writes);
     heartbeats = new HeartbeatPolicy(local, peers, readers, writes, bulkPacer);
+  }
+
+  private void requestExpiry(byte[] key) {
+    sweeper.requestExpiry(key);
   }
 
   private boolean requiresDiskFailover(long nowNanos) {

@@ -36,6 +36,9 @@ final class StatusReport {
     status.put("audit_overdrawn", parts.estimator.getErrorBudget().isExhausted() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("is_sequencer", parts.updates.isSequencer(nowNanos) ? "1" : "0");
+    status.put("expired_keys", Long.toString(parts.sweeper.getExpiredCount()));
+    status.put(
+        "expiry_lag_ms", Long.toString(parts.sweeper.getLagNanos(nowNanos) / Times.MILLISECOND));
     status.put("update_results", Long.toString(parts.sequencer.rounds.getResultCount()));
     status.put(
         "key_reservations", Long.toString(parts.replicator.voterRules.getReservationCount()));

@@ -48,5 +48,8 @@ public final class ErrorDetails {
   public static final String FAILED_REPETITION_PREFIX =
       "the update was not confirmed, and its repetition got ";
 
+  /** Follows {@code UNAVAILABLE} from a read replica whose row is overdue. */
+  public static final String EXPIRY_NEEDS_VOTER = "only a voter can expire the key";
+
   private ErrorDetails() {}
 }

@@ -46,6 +46,14 @@ public final class Versions {
     return (version & REPLICA_INDEX_MASK) == REPLICA_INDEX_MASK;
   }
 
+  /**
+   * Returns the version of a key whose row, at {@code version}, has passed its final deadline. No
+   * write that replaces the row has a lower version, and the result is no purge bound.
+   */
+  public static long computeExpiredVersion(long version) {
+    return version + 1;
+  }
+
   /** Returns whether {@code version} is that of a write or a delete. */
   public static boolean isWritten(long version) {
     return version != NEVER_WRITTEN && !isPurgeBound(version);

@@ -72,6 +72,12 @@ public interface ReplicaReader {
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure);
 
+  /**
+   * Returns a clock above which no deadline has passed at any copy. A scan must read each row with
+   * a lower deadline again, with {@link #readAsync}. Thread-safe.
+   */
+  long getUnexpiredClock();
+
   /** Says what the gate would do with this read, and why. Counts as no read. */
   void explainRead(
       byte[] key,

@@ -30,6 +30,9 @@ public enum WaitReason {
   /** A read without a token waited for one hold, since a recent write had no due time. */
   HOLD,
 
+  /** The row's deadline had come, and its expiry was not certain yet. */
+  EXPIRY,
+
   /** A write waited for its version, its votes and its hold. */
   REPLICATION,
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
 final class AsyncRead implements RequestCallback<ReadResult> {
+  private static final long EXPIRY_POLL_NANOS = Times.MILLISECOND;
+  private static final long REWRITE_POLL_NANOS = 5 * Times.MILLISECOND;
+  private static final int POLLS_PER_REWRITE_REQUEST = 20;
+
   private final ReaderContext context;
   private final byte[] key;
   private final RequestOptions options;
@@ -23,10 +27,16 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   /** Null for a read with a token. */
   private final @Nullable VersionSelector selector;
 
-  private final long arrivalNanos;
+  private final long timeoutEndNanos;
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
   private boolean awaitsPurgeBound;
+  private long arrivalNanos;
+
+  /** A row whose deadline is at most this clock may have expired before the read started. */
+  private long startClock;
+
+  private int rewritePollCount;
 
   /** The highest {@link WaitingRead.Permit#minVersion} so far. */
   private long minVersion;
@@ -46,6 +56,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.options = options.copyOptions();
     this.check = check;
     this.arrivalNanos = check.nowNanos;
+    this.timeoutEndNanos = arrivalNanos + options.timeoutNanos;
+    this.startClock = context.shared.gate.expiryClock.getHighestClock(arrivalNanos);
     this.callback = callback;
     this.waitStartNanos = arrivalNanos;
     this.selector =
@@ -157,12 +169,92 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         row -> {
           result.row = row;
           if (selector == null) {
-            onRead.run();
+            checkDeadline(onRead);
           } else {
-            selectVersion(selector, onRead);
+            selectVersion(selector, () -> checkDeadline(onRead));
           }
         },
         this);
+  }
+
+  /** Runs {@code onRead} once the row either has not reached its deadline, or has a final one. */
+  private void checkDeadline(Runnable onRead) {
+    Row row = result.row;
+    if (!row.hasDeadline() || options.includesExpiredRows || !check.isSlotServed(row)) {
+      onRead.run();
+    } else if (isPastDeadline() && !row.isDeadlineFinal()) {
+      awaitRewrite(onRead);
+    } else if (!isPastDeadline()
+        && row.getDeadlineClock() <= context.getUnexpiredClock(arrivalNanos)) {
+      restartRead();
+    } else {
+      onRead.run();
+    }
+  }
+
+  private boolean isPastDeadline() {
+    return result.row.getDeadlineClock() <= startClock && !options.includesExpiredRows;
+  }
+
+  /** The deadline has come during the read. A write that the gate did not cover may precede it. */
+  private void restartRead() {
+    startClock = context.getUnexpiredClock(context.shared.local.getNowNanos());
+    arrivalNanos = context.shared.local.getNowNanos();
+    options.timeoutNanos = Math.max(0, timeoutEndNanos - arrivalNanos);
+    options.provenByEcho = false;
+    check.measureGap(
+        key, 0, key.length, check.slot, options, arrivalNanos, context.shared.gate.getSnapshot());
+    startRead();
+  }
+
+  /** An update in progress may still extend the deadline, so only a newer row can decide. */
+  private void awaitRewrite(Runnable onRead) {
+    if (context.shared.local.config.isReadReplica()) {
+      context.executor.execute(
+          () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
+      return;
+    }
+    if (rewritePollCount == 0) {
+      result.refused = true;
+      beginWait(WaitReason.EXPIRY);
+    }
+    if (rewritePollCount++ % POLLS_PER_REWRITE_REQUEST == 0) {
+      context.shared.expiryRequester.accept(key);
+    }
+    minVersion = Math.max(minVersion, result.row.version + 1);
+    long pollNanos = context.shared.local.getNowNanos() + REWRITE_POLL_NANOS;
+    context.unsettledReads.addRead(
+        () -> pollNanos, timeoutEndNanos, () -> readRow(onRead), this::failExpiryWait);
+  }
+
+  private void answerOnceExpiryIsCertain() {
+    if (!isPastDeadline()) {
+      onSuccess(result);
+      return;
+    }
+    beginWait(WaitReason.EXPIRY);
+    context.unsettledReads.addRead(
+        this::computeExpiryCheckNanos,
+        timeoutEndNanos,
+        () -> {
+          result.row.markExpired();
+          onSuccess(result);
+        },
+        this::failExpiryWait);
+  }
+
+  private long computeExpiryCheckNanos() {
+    ExpiryClock clock = context.shared.gate.expiryClock;
+    long deadlineClock = result.row.getDeadlineClock();
+    long nowNanos = context.shared.local.getNowNanos();
+    return clock.tryConfirmExpiry(deadlineClock, options.quorum, nowNanos)
+        ? Times.DISTANT_PAST
+        : nowNanos + EXPIRY_POLL_NANOS;
+  }
+
+  private void failExpiryWait(ErrorCode code, String message) {
+    onFailure(
+        code, code == ErrorCode.DEADLINE ? "the key's expiry was not confirmed in time" : message);
   }
 
   private void selectVersion(VersionSelector selector, Runnable onSelected) {
@@ -197,11 +289,11 @@ final class AsyncRead implements RequestCallback<ReadResult> {
           arrivalNanos + options.timeoutNanos,
           () -> {
             selector.recordAnswer();
-            onSuccess(result);
+            answerOnceExpiryIsCertain();
           },
           this::onFailure);
     } else {
-      onSuccess(result);
+      answerOnceExpiryIsCertain();
     }
   }
 

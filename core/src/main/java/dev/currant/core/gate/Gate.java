@@ -33,6 +33,7 @@ public final class Gate {
   private final SessionBound sessionBound;
   private final DueClockUpdater dueClockUpdater;
   final HeldKeys heldKeys;
+  final ExpiryClock expiryClock;
   private long horizonNanos = DISTANT_PAST;
   private long baseHorizonNanos = DISTANT_PAST;
   private long streamClock;
@@ -52,6 +53,7 @@ public final class Gate {
     this.dueClockUpdater =
         new DueClockUpdater(local.recentVersions.clock, peers, local.config.replicaCount());
     this.heldKeys = heldKeys;
+    this.expiryClock = new ExpiryClock(local, peers);
     this.snapshot = createSnapshot(local.getNowNanos());
   }
 
@@ -98,6 +100,7 @@ public final class Gate {
   /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */
   public void publishSnapshot(long nowNanos) {
     local.recentVersions.removeSettledVersions(nowNanos);
+    expiryClock.updateBounds(nowNanos);
     if (local.config.usesDueTimes()) {
       dueClockUpdater.updateClock(nowNanos);
       table.updateEarliestDueTime(local.recentVersions.clock.convertToContinuous(nowNanos));

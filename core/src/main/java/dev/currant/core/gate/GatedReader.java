@@ -74,14 +74,39 @@ final class GatedReader implements ReplicaReader {
       ReadResult result) {
     check.measureGap(keyBuffer, keyOffset, keyLength, slot, options, batchNanos, snapshot);
     hasTokenlessReads |= options.tokenless;
-    return serving
-        && lazy
-        && check.mayAnswer()
-        && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
-        && (!options.tokenless
-            || trySelectSettledRow(keyBuffer, keyOffset, keyLength, options, result.row))
-        && check.isSlotServed(result.row)
-        && context.scorer.tryAccept(result, check);
+    boolean isRead =
+        serving
+            && lazy
+            && check.mayAnswer()
+            && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
+            && (!options.tokenless
+                || trySelectSettledRow(keyBuffer, keyOffset, keyLength, options, result.row))
+            && check.isSlotServed(result.row);
+    return isRead
+        && (result.row.hasDeadline()
+            ? tryAcceptExpiringRow(options, result)
+            : context.scorer.tryAccept(result, check));
+  }
+
+  private boolean tryAcceptExpiringRow(RequestOptions options, ReadResult result) {
+    long deadlineClock = result.row.getDeadlineClock();
+    if (options.includesExpiredRows || deadlineClock > context.getUnexpiredClock(batchNanos)) {
+      return context.scorer.tryAccept(result, check);
+    }
+    boolean isExpired =
+        result.row.isDeadlineFinal()
+            && context.shared.gate.expiryClock.tryConfirmExpiry(
+                deadlineClock, options.quorum, batchNanos)
+            && context.scorer.tryAccept(result, check);
+    if (isExpired) {
+      result.row.markExpired();
+    }
+    return isExpired;
+  }
+
+  @Override
+  public long getUnexpiredClock() {
+    return context.getUnexpiredClock(local.getNowNanos());
   }
 
   private boolean trySelectSettledRow(

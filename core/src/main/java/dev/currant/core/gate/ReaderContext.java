@@ -33,6 +33,11 @@ final class ReaderContext {
     this.waitingReads = new WaitingReads(this);
   }
 
+  /** Returns a clock above which no deadline has passed for a read that starts at {@code nanos}. */
+  long getUnexpiredClock(long nanos) {
+    return Math.max(shared.gate.expiryClock.getHighestClock(nanos), shared.local.getSessionClock());
+  }
+
   GateCheck createCheck() {
     return new GateCheck(shared.gate, shared.table, shared.local);
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Creates the readers of one replica and sums their counters. Thread-safe. */
 public final class ReaderFactory {
@@ -19,6 +20,9 @@ public final class ReaderFactory {
   final ReadCoordinator coordinator;
   final Estimator estimator;
 
+  /** Gets the key of a row that is past a deadline which is not final. Thread-safe. */
+  final Consumer<byte[]> expiryRequester;
+
   private final List<ReadCounters> readerCounters = new CopyOnWriteArrayList<>();
 
   public ReaderFactory(
@@ -26,7 +30,9 @@ public final class ReaderFactory {
       EntryTable table,
       Gate gate,
       ReadCoordinator coordinator,
-      Estimator estimator) {
+      Estimator estimator,
+      Consumer<byte[]> expiryRequester) {
+    this.expiryRequester = expiryRequester;
     this.local = local;
     this.table = table;
     this.gate = gate;

@@ -10,6 +10,7 @@ import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.purge.InstallHistory;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
@@ -17,6 +18,7 @@ import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.VoterWallClocks;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** The state that all parts of a replica share. Owned by the replica thread, except the state. */
 public final class LocalReplica {
@@ -40,6 +42,9 @@ public final class LocalReplica {
 
   /** The incarnation of this read replica, or 0 on a voter. */
   public long readReplicaIncarnation;
+
+  /** Gets each payload of client rows once it is visible. */
+  public Consumer<Payload> installationListener = _ -> {};
 
   /** The highest clock that another voter has sent. */
   private final AtomicLong highestVoterClock = new AtomicLong();

@@ -62,6 +62,7 @@ final class ConditionalWrites {
     this.reservations = reservations;
     this.reader = reader;
     readOptions.quorum = true;
+    readOptions.includesExpiredRows = true;
     readOptions.awaitsOwnWrites = true;
     readOptions.renewsErrorBudget = false;
     readOptions.maxValueBytes = 0;

@@ -28,13 +28,16 @@ final class BatchEvaluator {
   private final long stamp;
   private final UpdateEvaluator evaluator;
   private long lastVersion;
+  private boolean isDeadlineFinal;
 
   /** A {@code base} without a value has at least the version {@code purgeBound}, as in a read. */
   BatchEvaluator(Entry base, long purgeBound, long stamp) {
     this.base = base;
     this.purgeBound = purgeBound;
     this.stamp = stamp;
-    this.evaluator = new UpdateEvaluator(describeState(base, purgeBound), stamp);
+    this.evaluator = new UpdateEvaluator(describeState(base, purgeBound, stamp), stamp);
+    this.isDeadlineFinal =
+        base.getAttributes().isDeadlineFinal() && !base.getAttributes().isExpiredAt(stamp);
     this.lastVersion = stamp;
   }
 
@@ -69,6 +72,14 @@ final class BatchEvaluator {
     List<Answer> answers = new ArrayList<>(attempts.size());
     List<Evaluation> evaluations = new ArrayList<>(attempts.size());
     for (Attempt attempt : selectUnappliedAttempts(attempts, receipts, answers)) {
+      if (isDeadlineFinal && !attempt.isRewrite()) {
+        // A read may already have reported the expiry by the time that this result commits.
+        attempt.sendFailure(
+            OutcomeRecord.Kind.DEFERRED,
+            base.getAttributes().getDeadlineClock(),
+            "the key is about to expire");
+        continue;
+      }
       List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());
       for (Update update : attempt.updates) {
         replies.add(evaluator.applyUpdate(update, lastVersion + VERSION_STEP));
@@ -117,6 +128,13 @@ final class BatchEvaluator {
     return unapplied;
   }
 
+  /**
+   * Makes the result's deadline final if it is at most {@code clock}. Call it after the updates.
+   */
+  void finalizeDeadlineThrough(long clock) {
+    isDeadlineFinal |= RowAttributes.convertToClock(evaluator.getState().deadlineMillis()) <= clock;
+  }
+
   Entry createResult(long version) {
     KeyState state = evaluator.getState();
     long originalVersion =
@@ -131,20 +149,24 @@ final class BatchEvaluator {
             /* isResult= */ true,
             state.isHash(),
             state.deadlineMillis(),
-            /* isDeadlineFinal= */ false,
+            isDeadlineFinal,
             state.sequence(),
             lastVersion == stamp
                 ? Math.max(originalVersion, purgeBound)
                 : RowAttributes.NO_ORIGINAL_VERSION));
   }
 
-  private static KeyState describeState(Entry row, long purgeBound) {
+  private static KeyState describeState(Entry row, long purgeBound, long stamp) {
     RowAttributes attributes = row.getAttributes();
+    long version =
+        attributes.isDeadlineFinal() && attributes.isExpiredAt(stamp)
+            ? Versions.computeExpiredVersion(row.getVersion())
+            : row.getVersion();
     return new KeyState(
         row.getValue(),
         attributes.isHash(),
         attributes.deadlineMillis(),
         attributes.sequence(),
-        Math.max(row.getVersion(), purgeBound));
+        Math.max(version, purgeBound));
   }
 }

@@ -24,6 +24,9 @@ public final class ReservationRounds {
 
   final ReceiptTable receipts = new ReceiptTable();
 
+  /** Covers a fall of the measured round trip since {@link ExpirySweeper} requested a rewrite. */
+  private static final long FINALIZATION_MARGIN_NANOS = 50 * Times.MILLISECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final Replicator replicator;
@@ -158,6 +161,12 @@ public final class ReservationRounds {
         queues.createEvaluator(
             base, BatchEvaluator.computeFirstStamp(batch.attempts, batch.version));
     List<Answer> answers = evaluator.applyAttempts(batch.attempts, batch.version, receipts);
+    if (batch.attempts.stream().anyMatch(Attempt::isRewrite)) {
+      evaluator.finalizeDeadlineThrough(
+          batch.version
+              + ExpirySweeper.computeLeadNanos(peers, nowNanos)
+              + FINALIZATION_MARGIN_NANOS);
+    }
     ReceiptRecord receipt = ReceiptTable.createReceipt(batch.version, base.getVersion(), answers);
     receipts.addReceipt(receipt);
     peers.forEach(peer -> peer.appendRecord(receipt));

@@ -324,6 +324,12 @@ public final class UpdateCoordinator {
             MIN_RETRY_DELAY_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT),
             nowNanos);
       }
+      case DEFERRED -> {
+        request.attemptId = 0;
+        request.lastFailure = outcome.getMessage();
+        scheduleAttempt(
+            request, Math.max(1, outcome.version() - local.clock.getClockAt(nowNanos)), nowNanos);
+      }
       case BUSY -> {
         request.attemptId = 0;
         request.reportFailure(ErrorCode.BUSY, outcome.getMessage());

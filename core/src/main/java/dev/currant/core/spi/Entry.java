@@ -80,6 +80,11 @@ public final class Entry implements Payload {
     return new Entry(key, value, newVersion, attributes, slot);
   }
 
+  @Override
+  public boolean hasAttributes() {
+    return !attributes.isPlain();
+  }
+
   public RowAttributes getAttributes() {
     return attributes;
   }

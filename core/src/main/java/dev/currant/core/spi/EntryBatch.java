@@ -34,6 +34,11 @@ public final class EntryBatch implements Payload {
     return stagingId;
   }
 
+  @Override
+  public boolean hasAttributes() {
+    return rows.hasAttributes();
+  }
+
   public RowBatch getRows() {
     return rows;
   }

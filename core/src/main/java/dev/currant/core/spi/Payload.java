@@ -15,6 +15,9 @@ public sealed interface Payload permits Entry, EntryBatch {
   /** Returns at least 1. */
   int getEntryCount();
 
+  /** Returns whether any entry is not a plain row. */
+  boolean hasAttributes();
+
   int getEntrySlot(int index);
 
   /** See {@link Entry#createControl}. */

@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,13 @@ public class Row {
     if (value != null && !isValueOmitted()) {
       System.arraycopy(value, 0, reserveValue(value.length), getValueOffset(), value.length);
     }
+  }
+
+  /** Turns a row that has passed its final deadline into the tombstone that reads report. */
+  public final void markExpired() {
+    version = Versions.computeExpiredVersion(version);
+    valueLength = NO_VALUE;
+    headerFlags &= RowHeader.RESULT | RowHeader.HAS_SEQUENCE;
   }
 
   /** Returns a copy. The value must not be omitted. */

@@ -61,7 +61,8 @@ public record RowAttributes(
     return convertToClock(deadlineMillis);
   }
 
-  static long convertToClock(long deadlineMillis) {
+  /** As {@link #getDeadlineClock}. */
+  public static long convertToClock(long deadlineMillis) {
     return deadlineMillis == NO_DEADLINE
         ? Long.MAX_VALUE
         : TimeUnit.MILLISECONDS.toNanos(deadlineMillis);

@@ -28,6 +28,7 @@ public final class RowBatch {
   private byte[] bytes;
   private ByteBuffer buffer;
   private int rowCount;
+  private boolean hasAttributes;
 
   /** {@code expectedBytes} is a hint. */
   public RowBatch(int expectedBytes) {
@@ -75,10 +76,15 @@ public final class RowBatch {
     slots[rowCount++] = (char) slot;
     buffer.putChar((char) keyLength).putInt(descriptor).put(keyBuffer, keyOffset, keyLength);
     if (RowBody.hasHeader(descriptor)) {
+      hasAttributes = true;
       RowHeader.writeHeader(attributes, valueLength == TOMBSTONE_LENGTH, buffer);
     }
     buffer.put(valueBuffer, valueOffset, Math.max(0, valueLength));
     return true;
+  }
+
+  boolean hasAttributes() {
+    return hasAttributes;
   }
 
   public int getRowCount() {
@@ -173,6 +179,7 @@ public final class RowBatch {
     buffer.position(buffer.position() + keyLength);
     int endOffset = buffer.position() + RowBody.getSize(descriptor);
     if (RowBody.hasHeader(descriptor)) {
+      hasAttributes = true;
       RowHeader.readFields(Byte.toUnsignedInt(buffer.get()), RowBody.getSize(descriptor), buffer);
     }
     buffer.position(endOffset);

@@ -87,6 +87,25 @@ public interface RowStore {
   long getOldestTombstoneVersion();
 
   /**
+   * Returns a time before which {@link #loadDeadlines} has nothing to do. Never waits for the disk.
+   */
+  default long getDeadlineIndexStartMillis() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Lists some of the rows with a deadline up to {@code throughMillis}, and removes the outdated
+   * index entries among them. A row may be missing for some seconds after its installation or
+   * import. {@code callback} runs as for {@link #loadRow}.
+   *
+   * @param cursor a page's {@link DeadlinePage#nextCursor}, or empty for the earliest deadline
+   */
+  default void loadDeadlines(
+      byte[] cursor, long throughMillis, Consumer<@Nullable DeadlinePage> callback) {
+    callback.accept(null);
+  }
+
+  /**
    * Starts to remove the tombstones up to the bound of {@code state}, which a durable batch has
    * carried. No older version of their keys may return, from the log's recovery either.
    */

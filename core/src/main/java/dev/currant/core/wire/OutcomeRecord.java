@@ -29,7 +29,9 @@ public record OutcomeRecord(long attemptId, Kind kind, long version, long dueNan
     /** The attempt is in the result at the version, which was not acknowledged. */
     UNCONFIRMED,
     /** The receipts do not show whether an earlier attempt has applied. */
-    UNDECIDABLE
+    UNDECIDABLE,
+    /** As {@link #REFUSED}, until the clock reaches the version, which is a final deadline. */
+    DEFERRED
   }
 
   public static OutcomeRecord createFailure(

@@ -1,6 +1,7 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.move.SlotCopies;
+import dev.currant.core.spi.DeadlinePage;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
@@ -160,6 +161,17 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   @Override
   public void purgeTombstones(PurgeState state) {
     purger.requestPurge(state);
+  }
+
+  @Override
+  public long getDeadlineIndexStartMillis() {
+    return database.getDeadlineIndex().getLowestMillis();
+  }
+
+  @Override
+  public void loadDeadlines(
+      byte[] cursor, long throughMillis, Consumer<@Nullable DeadlinePage> callback) {
+    loader.loadDeadlines(cursor, throughMillis, callback);
   }
 
   public SlotCopies getSlotCopies() {

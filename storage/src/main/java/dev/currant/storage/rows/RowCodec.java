@@ -1,6 +1,7 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBody;
 import dev.currant.core.spi.RowHeader;
 import dev.currant.protocol.Slots;
@@ -82,6 +83,14 @@ public final class RowCodec {
       return RowHeader.TOMBSTONE;
     }
     return storedValue[Long.BYTES] == HEADER_MARKER ? storedValue[BODY_OFFSET] : 0;
+  }
+
+  /** Returns {@link RowAttributes#NO_DEADLINE} also if {@code storedLength} is negative. */
+  static long decodeDeadline(byte[] storedValue, int storedLength) {
+    return storedLength < 0
+            || (decodeFlags(storedValue, storedLength) & RowHeader.HAS_DEADLINE) == 0
+        ? RowAttributes.NO_DEADLINE
+        : ByteBuffer.wrap(storedValue).getLong(BODY_OFFSET + RowHeader.DEADLINE_OFFSET);
   }
 
   /** See {@link Entry#isPurgeable}. */

@@ -73,6 +73,7 @@ public final class RowDatabase implements AutoCloseable {
   private final RocksSettings settings;
   private final RocksDB database;
   private final CompactionControl compactions;
+  private final DeadlineIndex deadlineIndex = new DeadlineIndex(this);
   private final Consumer<IOException> failureListener;
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final ReentrantReadWriteLock rowLock = new ReentrantReadWriteLock();
@@ -183,6 +184,10 @@ public final class RowDatabase implements AutoCloseable {
 
   Path getDirectory() {
     return directory;
+  }
+
+  DeadlineIndex getDeadlineIndex() {
+    return deadlineIndex;
   }
 
   RocksSettings getSettings() {

@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.core.spi.DeadlinePage;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.Slots;
@@ -64,6 +65,13 @@ final class RowLoader implements AutoCloseable {
           diskReadCount.increment();
           return database.readRow(Slots.computeSlot(key), key);
         },
+        callback);
+  }
+
+  void loadDeadlines(byte[] cursor, long throughMillis, Consumer<@Nullable DeadlinePage> callback) {
+    submitLoad(
+        /* clientId= */ 0,
+        () -> database.getDeadlineIndex().readPage(cursor, throughMillis),
         callback);
   }
 

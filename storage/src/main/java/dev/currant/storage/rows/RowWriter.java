@@ -44,14 +44,28 @@ final class RowWriter {
   }
 
   void writeRows(RowBuffer rows, boolean asFile) throws IOException {
-    if (!asFile) {
-      database.writeBatch(batch -> visitStoredKeys(rows, batch::merge));
-      return;
+    List<byte[]> indexEntries = new ArrayList<>();
+    if (asFile) {
+      Path path = database.getDirectory().resolve(fileCount.getAndIncrement() + FILE_SUFFIX);
+      database.runOperation(() -> writeFile(rows, path, indexEntries));
+      database.ingestFiles(List.of(path));
+      lastFileNanos = System.nanoTime();
+    } else {
+      database.writeBatch(batch -> visitStoredKeys(rows, batch::merge, indexEntries));
     }
-    Path path = database.getDirectory().resolve(fileCount.getAndIncrement() + FILE_SUFFIX);
-    database.runOperation(() -> writeFile(rows, path));
-    database.ingestFiles(List.of(path));
-    lastFileNanos = System.nanoTime();
+    database.getDeadlineIndex().recordEntries(indexEntries);
+  }
+
+  /** Adds a row's entry of {@link TombstoneIndex} or {@link DeadlineIndex}, if it has one. */
+  static void addIndexEntry(
+      byte[] storedKey, byte[] storedValue, int storedLength, List<byte[]> entries) {
+    byte[] entry =
+        RowCodec.isPurgeable(storedValue, storedLength)
+            ? TombstoneIndex.encodeEntry(RowCodec.decodeVersion(storedValue), storedKey)
+            : DeadlineIndex.encodeFirstEntry(storedKey, storedValue, storedLength);
+    if (entry != null) {
+      entries.add(entry);
+    }
   }
 
   boolean isLoading() {
@@ -72,25 +86,24 @@ final class RowWriter {
         (loading || compactionBehind) && database.getLevel0FileCount() > MAX_LEVEL_0_FILE_COUNT;
   }
 
-  private void writeFile(RowBuffer rows, Path path) throws RocksDBException {
+  private void writeFile(RowBuffer rows, Path path, List<byte[]> indexEntries)
+      throws RocksDBException {
     try (SstFileWriter writer = database.getSettings().createFileWriter()) {
       writer.open(path.toString());
-      visitStoredKeys(rows, writer::merge);
+      visitStoredKeys(rows, writer::merge, indexEntries);
       writer.finish();
     }
   }
 
-  /** The metadata and the index sort after every row, and so become durable together with them. */
-  private static void visitStoredKeys(RowBuffer rows, RowBuffer.RowSink sink)
-      throws RocksDBException {
-    List<byte[]> indexEntries = new ArrayList<>();
+  /**
+   * The metadata and the indexes sort after every row, and so become durable together with them.
+   */
+  private static void visitStoredKeys(
+      RowBuffer rows, RowBuffer.RowSink sink, List<byte[]> indexEntries) throws RocksDBException {
     rows.visitSortedRows(
         (storedKey, storedValue) -> {
           sink.acceptRow(storedKey, storedValue);
-          if (RowCodec.isPurgeable(storedValue, storedValue.length)) {
-            indexEntries.add(
-                TombstoneIndex.encodeEntry(RowCodec.decodeVersion(storedValue), storedKey));
-          }
+          addIndexEntry(storedKey, storedValue, storedValue.length, indexEntries);
         });
     sink.acceptRow(
         Metadata.MAX_VERSION.getStoredKey(), RowDatabase.encodeLong(rows.getMaxVersion()));

@@ -9,6 +9,7 @@ import dev.currant.protocol.Limits;
 import dev.currant.storage.io.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.rocksdb.RocksIterator;
 
 /** A reusable copy of one row in its stored form. One thread owns it. */
@@ -37,6 +38,18 @@ public final class StoredRow {
   /** See {@link Entry#isPurgeable}. */
   boolean isPurgeable() {
     return RowCodec.isPurgeable(value, valueLength);
+  }
+
+  /** See {@link dev.currant.core.spi.RowAttributes#deadlineMillis}. */
+  public long getDeadlineMillis() {
+    return RowCodec.decodeDeadline(value, valueLength);
+  }
+
+  /** Adds the row's entry of {@link TombstoneIndex} or {@link DeadlineIndex}, if it has one. */
+  void addIndexEntry(List<byte[]> entries) {
+    if (RowCodec.decodeFlags(value, valueLength) != 0) {
+      RowWriter.addIndexEntry(copyStoredKey(), value, valueLength, entries);
+    }
   }
 
   /** Returns whether scans and {@code DBSIZE} include this row. */

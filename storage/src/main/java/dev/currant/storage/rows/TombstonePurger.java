@@ -314,12 +314,9 @@ public final class TombstonePurger {
               endPosition,
               SCANNED_PAGE_ROW_COUNT,
               RowScanner.MAX_PAGE_BYTES,
-              row -> {
-                if (row.isPurgeable()) {
-                  entries.add(TombstoneIndex.encodeEntry(row.getVersion(), row.copyStoredKey()));
-                }
-              });
+              row -> row.addIndexEntry(entries));
       index.addEntries(entries);
+      database.getDeadlineIndex().recordEntries(entries);
       pauseAfterWork(startNanos);
     }
   }

@@ -14,6 +14,7 @@ import dev.currant.simulation.client.BurstClients;
 import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.ConditionalWorkload;
+import dev.currant.simulation.client.ExpiryWorkload;
 import dev.currant.simulation.client.FinalProbes;
 import dev.currant.simulation.client.UpdateWorkload;
 import dev.currant.simulation.client.Workload;
@@ -86,6 +87,7 @@ public final class Simulation {
       simulation.checkHistory();
       simulation.clients.getWriteOrderCheck().checkAllWrites();
       simulation.clients.getUpdateCheck().checkAllKeys();
+      simulation.clients.getExpiryCheck().checkObservations();
       simulation.diskCopyCheck.checkAllKeys();
       simulation.availabilityCheck.checkSuccessRate();
     } catch (Violation violation) {
@@ -114,6 +116,7 @@ public final class Simulation {
     if (scenario.updateTraffic.keyCount() > 0) {
       new UpdateWorkload(shard, clients).scheduleTraffic();
     }
+    new ExpiryWorkload(shard, clients).scheduleTraffic();
     if (scenario.cachedCallsPerSecond > 0) {
       new CachingWorkload(shard, clients).scheduleTraffic();
     }
@@ -126,6 +129,7 @@ public final class Simulation {
             new Stage("RECOVERY", () -> {}, this::findUnfinishedWork),
             new Stage("LEFTOVER_ROWS", () -> {}, () -> ConvergenceCheck.findLeftoverRow(cluster)),
             new Stage("RECOVERY", probes::probeEveryNode, probes::findOpenProbes),
+            new Stage("EXPIRY", () -> {}, () -> ConvergenceCheck.findRowWithDeadline(cluster)),
             new Stage("PURGE", () -> {}, () -> ConvergenceCheck.findTombstone(shard)),
             new Stage(
                 "CONVERGENCE",

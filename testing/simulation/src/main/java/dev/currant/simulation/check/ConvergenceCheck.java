@@ -52,6 +52,18 @@ public final class ConvergenceCheck {
     return Optional.empty();
   }
 
+  /** Names a node that still holds a row with a deadline, which the sweeper must delete. */
+  public static Optional<String> findRowWithDeadline(Cluster cluster) {
+    for (Node node : cluster.listNodes()) {
+      NodeProcess process = node.getProcess();
+      if (process != null
+          && !process.getStorage().getRowStore().getVisibleRows().listDeadlines().isEmpty()) {
+        return Optional.of(node + " still holds a row with a deadline");
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Names a node that still holds a tombstone, if the scenario purges them. */
   public static Optional<String> findTombstone(Shard shard) {
     for (Node node : shard.getCluster().listNodes()) {

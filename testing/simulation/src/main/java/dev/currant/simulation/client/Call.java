@@ -46,6 +46,11 @@ final class Call extends RecordedCall {
   Update.@Nullable Condition condition;
 
   int expectedId = ReadRecord.MISSING_VALUE;
+  Expiry expiry = Expiry.NONE;
+
+  /** Whether the update only applies {@link #expiry}. */
+  boolean keepsValue;
+
   Consumer<Call> completionListener = _ -> {};
 
   // Clients.sendCall sets these.
@@ -60,6 +65,7 @@ final class Call extends RecordedCall {
   long replySessionClock;
   int observedId = UpdateCheck.NO_OBSERVATION;
   boolean isSkipped;
+  long deadlineClock;
   String errorMessage = "";
 
   /** Creates a call from the client of a region to the node of the same region. */
@@ -80,6 +86,9 @@ final class Call extends RecordedCall {
     if (condition == null) {
       return null;
     }
+    if (keepsValue) {
+      return new Update.Expire(expiry, /* conditionMask= */ 0, /* returnsValue= */ true);
+    }
     byte[] expectedValue =
         expectedId < 0 || condition != Update.Condition.EQUAL
             ? null
@@ -91,7 +100,7 @@ final class Call extends RecordedCall {
             : condition,
         expectedValue,
         /* returnsValue= */ true,
-        Expiry.NONE);
+        expiry);
   }
 
   @Override
@@ -119,6 +128,7 @@ final class Call extends RecordedCall {
     options.awaitsOwnWrites = options.quorum;
     options.tokenless = isTokenless;
     options.backfill = isBackfill;
+    options.ttlMillis = expiry.millis();
     options.maxReplacedVersion = maxReplacedVersion;
     options.timeoutNanos = timeoutNanos;
     options.sessionClock = foreignSessionClock;
@@ -128,6 +138,7 @@ final class Call extends RecordedCall {
   public void replyToRead(ReadResult result, long sessionClock) {
     writeId = clients.getWrittenValues().identifyValue(keyIndex, result.row);
     setReadResult(result);
+    deadlineClock = result.row.getDeadlineClock();
     replySessionClock = sessionClock;
     clients.transmitReply(this);
   }
@@ -148,6 +159,10 @@ final class Call extends RecordedCall {
     errorCode = code;
     errorMessage = message;
     if (message.equals(ErrorDetails.SLOT_NOT_SERVED) && clients.tryOtherShard(this)) {
+      return;
+    }
+    if (message.equals(ErrorDetails.EXPIRY_NEEDS_VOTER)) {
+      clients.forwardToVoter(this);
       return;
     }
     clients.transmitReply(this);

@@ -8,6 +8,7 @@ import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
+import dev.currant.simulation.check.ExpiryCheck;
 import dev.currant.simulation.check.LinearizabilityCheck;
 import dev.currant.simulation.check.UpdateCheck;
 import dev.currant.simulation.check.WriteOrderCheck;
@@ -18,6 +19,7 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.storage.LoggedRows;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class Clients {
   private final WriteOrderCheck writeOrderCheck = new WriteOrderCheck();
   private final UpdateCheck updateCheck = new UpdateCheck();
   private final WrittenValues writtenValues;
+  private final ExpiryCheck expiryCheck;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
 
@@ -60,6 +63,8 @@ public final class Clients {
     this.shard = shard;
     this.context = shard.getContext();
     this.diskCopyCheck = diskCopyCheck;
+    LoggedRows loggedRows = shard.getCluster().getLoggedRows();
+    this.expiryCheck = new ExpiryCheck(loggedRows::trackRows, loggedRows::isCommitted);
     this.availabilityCheck = availabilityCheck;
 
     this.writtenValues = new WrittenValues(context, shard.getScenario());
@@ -99,6 +104,16 @@ public final class Clients {
         .events()
         .scheduleAfter(REROUTE_DELAY_NANOS + elapsedNanos / 16, () -> transmitCalls(List.of(call)));
     return true;
+  }
+
+  /** Sends a read that a read replica has refused to its region's voter, as the server does. */
+  void forwardToVoter(Call call) {
+    call.errorCode = null;
+    call.nodeIndex = shard.getScenario().getRegion(call.nodeIndex);
+    if (call.session != null) {
+      call.foreignSessionClock = getSessionClock(call.session.token(), call.nodeIndex);
+    }
+    context.events().scheduleAfter(1, () -> transmitCalls(List.of(call)));
   }
 
   private void transmitCalls(List<Call> calls) {
@@ -146,7 +161,12 @@ public final class Clients {
       recordWriteOrder(call);
     }
     if (call.hasSucceeded()) {
-      diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
+      diskCopyCheck.checkExposedVersion(
+          call.keyIndex,
+          hasExpiringKey(call)
+              ? expiryCheck.findStoredVersion(call.keyIndex, call.version)
+              : call.version,
+          call.isWrite);
       if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {
         call.exemptFromStaleness();
       }
@@ -232,6 +252,10 @@ public final class Clients {
     return call.keyIndex >= shard.getScenario().keyCount;
   }
 
+  private boolean hasExpiringKey(Call call) {
+    return call.keyIndex >= shard.getScenario().getFirstExpiringKeyIndex();
+  }
+
   private void recordWriteOrder(Call call) {
     if (call.hasSucceeded()) {
       writeOrderCheck.recordVersion(call.writeId, call.version);
@@ -289,11 +313,11 @@ public final class Clients {
 
   void finishCall(Call call) {
     openCallCount--;
-    if (hasUpdatedKey(call)) {
+    if (hasUpdatedKey(call) && !hasExpiringKey(call)) {
       updateCheck.addOperation(
           call.describeOperation(
               context.getNowNanos(), shard.getScenario().isWithinTimingAssumption()));
-    } else {
+    } else if (!hasUpdatedKey(call)) {
       call.recordOperation(history, context.getNowNanos());
     }
     context.trace().recordValue(call.version ^ call.replySessionClock);
@@ -369,6 +393,10 @@ public final class Clients {
 
   public WriteOrderCheck getWriteOrderCheck() {
     return writeOrderCheck;
+  }
+
+  public ExpiryCheck getExpiryCheck() {
+    return expiryCheck;
   }
 
   public UpdateCheck getUpdateCheck() {

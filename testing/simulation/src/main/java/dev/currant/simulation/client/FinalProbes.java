@@ -33,7 +33,8 @@ public final class FinalProbes {
     for (Node node : shard.getNodes()) {
       if (!shard.getScenario().isReadReplica(node.getIndex())) {
         startProbe(0, () -> createProbe(true, node.getIndex()));
-        IntStream.range(shard.getScenario().keyCount, shard.getScenario().getTotalKeyCount())
+        IntStream.range(
+                shard.getScenario().keyCount, shard.getScenario().getFirstExpiringKeyIndex())
             .forEach(keyIndex -> startProbe(0, () -> createUpdateProbe(keyIndex, node.getIndex())));
       }
       startProbe(0, () -> createProbe(false, node.getIndex()));

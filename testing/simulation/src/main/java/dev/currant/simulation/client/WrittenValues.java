@@ -34,7 +34,8 @@ final class WrittenValues {
   /** Draws the value of a new write or delete, and returns its id. */
   int createWrite(int keyIndex) {
     int writeId = valuesByWriteId.size();
-    if (context.drawBoolean(scenario.deleteProbability)) {
+    if (keyIndex < scenario.getFirstExpiringKeyIndex()
+        && context.drawBoolean(scenario.deleteProbability)) {
       valuesByWriteId.add(null);
     } else if (context.drawBoolean(EMPTY_VALUE_PROBABILITY)
         && emptyWriteIdsByKeyIndex.putIfAbsent(keyIndex, writeId) == null) {

@@ -4,6 +4,7 @@ import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.LogBatch;
 import dev.currant.protocol.Slots;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.Durations;
@@ -12,6 +13,7 @@ import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.storage.CommittedDeletes;
+import dev.currant.simulation.storage.LoggedRows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,6 +41,7 @@ public final class Cluster {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final CommittedDeletes committedDeletes = new CommittedDeletes();
+  private final LoggedRows loggedRows = new LoggedRows();
   private final Set<Step> reachedSteps = new HashSet<>();
   private final Map<Node, Step> stepsByNode = new HashMap<>();
   private final BitSet secondShardSlots = new BitSet();
@@ -76,6 +79,15 @@ public final class Cluster {
 
   public List<Shard> getShards() {
     return shards;
+  }
+
+  public LoggedRows getLoggedRows() {
+    return loggedRows;
+  }
+
+  void recordLogBatch(LogBatch batch) {
+    committedDeletes.recordBatch(batch);
+    loggedRows.recordBatch(batch);
   }
 
   public CommittedDeletes getCommittedDeletes() {

@@ -60,7 +60,7 @@ public final class NodeProcess {
             scenario.storageProfile,
             node.getDiskConditions(),
             node.getDisk(),
-            shard.getCluster().getCommittedDeletes());
+            shard.getCluster()::recordLogBatch);
     this.featureLevel = featureLevel;
     ReplicaEnvironment environment =
         new ReplicaEnvironment(

@@ -138,6 +138,7 @@ public final class RequestHandler {
   private void handleExchange(Exchange exchange) {
     Request request = exchange.request;
     options.tokenless = false;
+    options.ttlMillis = 0;
     request.copyOptionsTo(options);
     long clientClockNanos = request.getClientClockNanos();
     options.lostNanos = 0;
@@ -224,10 +225,14 @@ public final class RequestHandler {
             callback.onFailure(ErrorCode.BUSY, "the row store refused the load");
             return;
           }
-          if (row.valueLength == Row.NO_VALUE
-              && (row.version < replica.getPurgeBound()
-                  || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key)) > 0)) {
-            // A scan reports no version for such a key.
+          boolean mayBePurged =
+              row.valueLength == Row.NO_VALUE
+                  && (row.version < replica.getPurgeBound()
+                      || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key))
+                          > 0);
+          if (mayBePurged
+              || (row.hasDeadline() && row.getDeadlineClock() <= reader.getUnexpiredClock())) {
+            // A scan reports no version for a purged key, and reads an overdue row again.
             thread.execute(
                 () -> {
                   reader.beginPipeline();

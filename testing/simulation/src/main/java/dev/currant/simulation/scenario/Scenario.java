@@ -129,6 +129,9 @@ public final class Scenario {
 
   public UpdateTraffic updateTraffic = UpdateTraffic.NONE;
 
+  /** The number of keys with TTLs, which follow those of {@link #updateTraffic}. */
+  public int expiringKeyCount;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
@@ -240,6 +243,10 @@ public final class Scenario {
   }
 
   public int getTotalKeyCount() {
+    return getFirstExpiringKeyIndex() + expiringKeyCount;
+  }
+
+  public int getFirstExpiringKeyIndex() {
     return keyCount + updateTraffic.keyCount();
   }
 
@@ -292,11 +299,18 @@ public final class Scenario {
         "keyCount=%d, maxValueBytes=%d, confidences=%s, clientsSendClock=%b, meanPointsPerPreemption=%d"
             .formatted(
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
-    lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond + ", " + updateTraffic);
 
     if (finalizationNanos != Long.MAX_VALUE) {
       lines.add("finalizationNanos=" + finalizationNanos);
     }
+
+    lines.add(
+        "cachedCallsPerSecond="
+            + cachedCallsPerSecond
+            + ", "
+            + updateTraffic
+            + ", expiringKeyCount="
+            + expiringKeyCount);
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));

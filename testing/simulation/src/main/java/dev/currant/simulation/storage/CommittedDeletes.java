@@ -13,7 +13,7 @@ import java.util.TreeSet;
 public final class CommittedDeletes {
   private final Map<Integer, NavigableSet<Long>> versionsByKeyIndex = new HashMap<>();
 
-  void recordBatch(LogBatch batch) {
+  public void recordBatch(LogBatch batch) {
     for (Payload payload : batch.committedEntries()) {
       for (Entry entry : payload.getEntries()) {
         if (entry.getValue() == null) {

@@ -1,6 +1,7 @@
 package dev.currant.simulation.storage;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.KeyDeadline;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,12 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable {
   private final @Nullable Entry[] rows;
 
+  /** Includes every key whose row has a deadline. */
+  private final BitSet expiringKeyIndexes = new BitSet();
+
   RowTable(int keyCount) {
     this.rows = new Entry[keyCount];
   }
 
   RowTable(RowTable original) {
     this.rows = original.rows.clone();
+    expiringKeyIndexes.or(original.expiringKeyIndexes);
   }
 
   /** Stores {@code entry} and returns true, unless its key has the same or a higher version. */
@@ -28,6 +33,7 @@ public final class RowTable {
       return false;
     }
     rows[keyIndex] = entry;
+    expiringKeyIndexes.set(keyIndex, entry.getAttributes().hasDeadline());
     return true;
   }
 
@@ -63,6 +69,15 @@ public final class RowTable {
         && row.isPurgeable()
         && row.getVersion() > lowVersion
         && row.getVersion() <= highVersion;
+  }
+
+  public List<KeyDeadline> listDeadlines() {
+    return expiringKeyIndexes.stream()
+        .mapToObj(this::getRow)
+        .filter(row -> row != null && row.getAttributes().hasDeadline())
+        .map(row -> new KeyDeadline(row.getAttributes().deadlineMillis(), row.getKey()))
+        .sorted()
+        .toList();
   }
 
   public List<Entry> listRows(BitSet slots) {

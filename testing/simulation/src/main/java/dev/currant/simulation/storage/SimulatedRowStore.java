@@ -1,7 +1,9 @@
 package dev.currant.simulation.storage;
 
 import dev.currant.core.move.SlotCopies;
+import dev.currant.core.spi.DeadlinePage;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.KeyDeadline;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowAttributes;
@@ -10,6 +12,7 @@ import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -242,6 +245,33 @@ public final class SimulatedRowStore implements RowStore {
     if (context.drawBoolean(0.9)) {
       disk.markForDiscard(state);
     }
+  }
+
+  @Override
+  public long getDeadlineIndexStartMillis() {
+    List<KeyDeadline> deadlines = visibleRows.listDeadlines();
+    return deadlines.isEmpty() ? Long.MAX_VALUE : deadlines.getFirst().deadlineMillis();
+  }
+
+  @Override
+  public void loadDeadlines(
+      byte[] cursor, long throughMillis, Consumer<@Nullable DeadlinePage> callback) {
+    long afterMillis = cursor.length == 0 ? 0 : ByteBuffer.wrap(cursor).getLong();
+    List<KeyDeadline> deadlines =
+        visibleRows.listDeadlines().stream()
+            .filter(
+                row -> row.deadlineMillis() > afterMillis && row.deadlineMillis() <= throughMillis)
+            .toList();
+    DeadlinePage page =
+        new DeadlinePage(
+            deadlines,
+            ByteBuffer.allocate(Long.BYTES).putLong(throughMillis).array(),
+            /* isLast= */ true,
+            /* removedCount= */ 0);
+    context
+        .events()
+        .scheduleAfter(
+            context.drawUpTo(maxLoadNanos), () -> ioThread.execute(() -> callback.accept(page)));
   }
 
   /** Fails the loads in progress and later ones, as a closed store does. */

@@ -25,7 +25,7 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
   private final StorageProfile profile;
   private final DiskConditions conditions;
   private final Disk disk;
-  private final CommittedDeletes committedDeletes;
+  private final Consumer<LogBatch> batchListener;
   private final SimulatedThread ioThread;
   private final SimulatedRowStore rowStore;
   private final SlotCopies slotCopies;
@@ -43,13 +43,13 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
       StorageProfile profile,
       DiskConditions conditions,
       Disk disk,
-      CommittedDeletes committedDeletes) {
+      Consumer<LogBatch> batchListener) {
     this.context = context;
     this.scheduler = scheduler;
     this.profile = profile;
     this.conditions = conditions;
     this.disk = disk;
-    this.committedDeletes = committedDeletes;
+    this.batchListener = batchListener;
     this.ioThread = scheduler.createThread(0, () -> {});
     this.slotCopies = new SlotCopies(disk.getManifest(), this, this::executeOnDisk);
     this.rowStore =
@@ -95,7 +95,7 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
   }
 
   private void persistBatch(LogBatch batch) {
-    committedDeletes.recordBatch(batch);
+    batchListener.accept(batch);
     // Recovery skips a logged row that is obsolete under the stored manifest and the later control
     // rows.
     disk.persistBatch(

@@ -1,0 +1,106 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.PeerStatus;
+import java.util.Arrays;
+
+/**
+ * Bounds the instant at which a row with a final deadline expires: when the shard time of W voters
+ * has reached the deadline. A read returns the value only if it started before any voter that it
+ * hears can have reached the deadline, and "missing" only once W voters certainly have. Every gated
+ * read hears one of those W, so no read returns the value after another has returned "missing".
+ *
+ * <p>Updated by the replica thread; the queries are thread-safe.
+ */
+final class ExpiryClock {
+  private static final long UNKNOWN_OFFSET = Times.DISTANT_PAST;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final long[] lowestOffsets;
+
+  /**
+   * A voter's shard time can step forward, and another copy may rely on a watermark from before the
+   * step for one hold. So the lower bound is the lowest of that period.
+   */
+  private final WindowedMaximum negatedQuorumOffsets;
+
+  // Each offset is a shard time minus the local monotonic time.
+  private volatile long highestOffsetNanos;
+  private volatile long quorumOffsetNanos = UNKNOWN_OFFSET;
+
+  /** A clock that the streams of W voters have reached. It rests on no timing assumption. */
+  private volatile long reachedClock;
+
+  ExpiryClock(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+    this.lowestOffsets = new long[local.config.replicaCount()];
+    this.negatedQuorumOffsets =
+        new WindowedMaximum(local.config.maxHoldNanos() + local.config.heartbeatNanos());
+  }
+
+  /** Call it before a snapshot with the peers' latest watermarks is published. */
+  void updateBounds(long nowNanos) {
+    long localOffset = local.clock.getShardOffsetNanos();
+    long highestOffset = localOffset;
+    int knownCount = 0;
+    if (!local.config.isReadReplica()) {
+      lowestOffsets[knownCount++] = localOffset;
+    }
+    for (Peer peer : peers) {
+      PeerStatus status = peer.getStatus();
+      long sample = peer.clock.getReport(nowNanos);
+      if (status == null || !status.voting() || sample == WindowedMaximum.EMPTY) {
+        continue;
+      }
+      lowestOffsets[knownCount++] =
+          status.shardOffsetNanos() + peer.clock.raiseToLowestOffset(sample, nowNanos);
+      // The local shard time follows every voter's, less the delay of a packet.
+      long peerOffset = localOffset + peer.clock.getRoundTripNanos();
+      if (peer.clock.hasOffset(nowNanos)) {
+        highestOffset =
+            Math.max(
+                highestOffset,
+                Math.min(
+                    peerOffset, status.shardOffsetNanos() + peer.clock.getHighestOffset(nowNanos)));
+      }
+    }
+    highestOffsetNanos = highestOffset;
+    reachedClock = peers.getReachedClock();
+    Arrays.sort(lowestOffsets, 0, knownCount);
+    // With fewer than W voters in reach, the slowest of them decides.
+    long quorumOffset =
+        knownCount == 0
+            ? localOffset
+            : lowestOffsets[Math.max(0, knownCount - local.config.writeQuorum())];
+    negatedQuorumOffsets.addSample(-Math.min(quorumOffset, localOffset), nowNanos);
+    quorumOffsetNanos = -negatedQuorumOffsets.getMaximum(nowNanos);
+  }
+
+  /** Returns the highest shard time that a voter may have at the local time {@code nanos}. */
+  long getHighestClock(long nanos) {
+    return nanos + highestOffsetNanos;
+  }
+
+  /** Returns the local time from which the clocks of W voters are past {@code deadlineClock}. */
+  long getExpiryNanos(long deadlineClock) {
+    return deadlineClock - quorumOffsetNanos;
+  }
+
+  /**
+   * Returns whether a read may report the expiry now. If so, every token from now on covers {@code
+   * deadlineClock}. A {@code quorum} read also needs a proof without clocks.
+   */
+  boolean tryConfirmExpiry(long deadlineClock, boolean quorum, long nowNanos) {
+    if (nowNanos < getExpiryNanos(deadlineClock) || (quorum && reachedClock < deadlineClock)) {
+      return false;
+    }
+    local.clock.observeClock(deadlineClock);
+    return local.getSessionClock() >= deadlineClock;
+  }
+}

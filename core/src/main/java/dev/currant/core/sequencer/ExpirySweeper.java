@@ -1,0 +1,227 @@
+package dev.currant.core.sequencer;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RowLookup;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.KeyDeadline;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Requests two rewrites for each row with a deadline. The first, shortly before the deadline, makes
+ * the deadline final, so that reads need not wait for the second, which stores the tombstone.
+ * {@link BatchEvaluator} decides what a rewrite does, so a lost or repeated request costs only
+ * time.
+ *
+ * <p>Every voter queues the deadlines of the next seconds, and the sequencer acts on them. Owned by
+ * the replica thread, except {@link #requestExpiry}. See journal/expiry.md.
+ */
+public final class ExpirySweeper {
+  /** With three round trips, the time from a rewrite's request until every copy has settled it. */
+  private static final long LEAD_MARGIN_NANOS = 90 * MILLISECOND;
+
+  /** A row reaches the store's index some seconds late, so a nearer deadline is queued at once. */
+  private static final long INDEX_DELAY_NANOS = 6 * SECOND;
+
+  private static final long LOOKAHEAD_NANOS = 2 * SECOND;
+
+  /** By this time after a deadline, the store's index usually reflects the tombstone. */
+  private static final long RETRY_DELAY_NANOS = 3 * SECOND;
+
+  private static final long SWEEP_INTERVAL_NANOS = 2 * MILLISECOND;
+  private static final int MAX_KEYS_PER_SWEEP = 64;
+  private static final long MAX_REWRITE_BYTES = 8 << 20;
+  private static final int OVERHEAD_BYTES_PER_REWRITE = 2048;
+
+  /** Limits how far the unknown sizes of uncached rows can exceed {@link #MAX_REWRITE_BYTES}. */
+  private static final int MAX_LOOKUP_COUNT = 32;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final UpdateCoordinator updates;
+  private final RowLookup rowLookup;
+  private final DeadlineQueue finalizations = new DeadlineQueue();
+  private final DeadlineQueue deletions = new DeadlineQueue();
+  private final DeadlineScan upcomingScan;
+  private final DeadlineScan overdueScan;
+  private final Set<ByteBuffer> keysBeingDeleted = new HashSet<>();
+  private long rewriteBytes;
+  private int lookupCount;
+  private long nextSweepNanos = Times.DISTANT_PAST;
+  private long expiredCount;
+
+  public ExpirySweeper(LocalReplica local, PeerSet peers, UpdateCoordinator updates) {
+    this.local = local;
+    this.peers = peers;
+    this.updates = updates;
+    this.rowLookup = new RowLookup(local, /* maxValueBytes= */ 0);
+    this.upcomingScan = new DeadlineScan(local, finalizations::addDeadline);
+    this.overdueScan = new DeadlineScan(local, deletions::addDeadline);
+  }
+
+  /** Returns how long before its deadline a row is rewritten. Updates of the key wait meanwhile. */
+  static long computeLeadNanos(PeerSet peers, long nowNanos) {
+    return LEAD_MARGIN_NANOS + 3 * peers.getLongestRoundTripNanos(nowNanos);
+  }
+
+  /** Queues the near deadlines of a payload that has become visible. */
+  public void observeInstallation(Payload payload) {
+    if (payload.hasAttributes() && !local.config.isReadReplica()) {
+      long endClock = local.clock.getLastClock() + INDEX_DELAY_NANOS + LOOKAHEAD_NANOS;
+      for (Entry row : payload.getEntries()) {
+        if (row.getAttributes().isExpiredAt(endClock)) {
+          (row.getAttributes().isDeadlineFinal() ? deletions : finalizations)
+              .addDeadline(new KeyDeadline(row.getAttributes().deadlineMillis(), row.getKey()));
+        }
+      }
+    }
+  }
+
+  /** Requests the tombstone of an overdue row, for which a read waits. Thread-safe. */
+  public void requestExpiry(byte[] key) {
+    local.executeUnlessStopped(() -> startDeletion(key));
+  }
+
+  /** Returns how many overdue rows this replica has had rewritten. */
+  public long getExpiredCount() {
+    return expiredCount;
+  }
+
+  /** Returns for how long the earliest queued row has been overdue. */
+  public long getLagNanos(long nowNanos) {
+    return Math.max(0, local.clock.getClockAt(nowNanos) - deletions.getFirstClock());
+  }
+
+  /** Requests the rewrites that are due, and returns when to call it again. */
+  public long sweepDeadlines(long nowNanos) {
+    if (local.getState() != ReplicaState.SERVING) {
+      return Times.DISTANT_FUTURE;
+    }
+    long clock = local.clock.getClockAt(nowNanos);
+    if (nowNanos >= nextSweepNanos) {
+      nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+      boolean isSequencer = updates.isSequencer(nowNanos);
+      if (!finalizations.isHalfFull()) {
+        upcomingScan.pollScan(clock + LOOKAHEAD_NANOS, DeadlineScan.Mode.CONTINUE, nowNanos);
+      }
+      if (!deletions.isHalfFull()) {
+        overdueScan.pollScan(
+            clock - RETRY_DELAY_NANOS,
+            isSequencer ? DeadlineScan.Mode.REPEAT : DeadlineScan.Mode.CLEAN,
+            nowNanos);
+      }
+      for (int count = 0; count < MAX_KEYS_PER_SWEEP; count++) {
+        if (!(isSequencer ? tryStartRewrite(clock, nowNanos) : tryDropDeadline(clock))) {
+          break;
+        }
+      }
+    }
+    long firstClock = Math.min(finalizations.getFirstClock(), deletions.getFirstClock());
+    if (firstClock == Long.MAX_VALUE) {
+      return Times.DISTANT_FUTURE;
+    }
+    long dueClock =
+        Math.min(firstClock, finalizations.getFirstClock() - computeLeadNanos(peers, nowNanos));
+    return Math.max(nextSweepNanos, nowNanos + dueClock - clock);
+  }
+
+  /** Finalizations come first, because reads wait for a late one. */
+  private boolean tryStartRewrite(long clock, long nowNanos) {
+    if (finalizations.getFirstClock() <= clock) {
+      deletions.addDeadline(finalizations.removeFirst());
+    } else if (rewriteBytes >= MAX_REWRITE_BYTES || lookupCount >= MAX_LOOKUP_COUNT) {
+      return false;
+    } else if (finalizations.getFirstClock() <= clock + computeLeadNanos(peers, nowNanos)) {
+      new Rewrite(finalizations.removeFirst().key(), /* isDeletion= */ false).lookUpRow();
+    } else if (deletions.getFirstClock() <= clock) {
+      startDeletion(deletions.removeFirst().key());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean tryDropDeadline(long clock) {
+    DeadlineQueue queue = finalizations.getFirstClock() <= clock ? finalizations : deletions;
+    boolean isDue = queue.getFirstClock() <= clock;
+    if (isDue) {
+      queue.removeFirst();
+    }
+    return isDue;
+  }
+
+  private void startDeletion(byte[] key) {
+    if (keysBeingDeleted.add(ByteBuffer.wrap(key))) {
+      new Rewrite(key, /* isDeletion= */ true).lookUpRow();
+    }
+  }
+
+  /** One rewrite, from the check that the row still needs it to the outcome. */
+  private final class Rewrite implements RequestCallback<List<UpdateReply>> {
+    private final byte[] key;
+    private final boolean isDeletion;
+    private int sizeBytes;
+
+    Rewrite(byte[] key, boolean isDeletion) {
+      this.key = key;
+      this.isDeletion = isDeletion;
+    }
+
+    void lookUpRow() {
+      lookupCount++;
+      rowLookup.lookUpRow(
+          key,
+          this::submitIfNeeded,
+          () -> {
+            lookupCount--;
+            releaseResources();
+          });
+    }
+
+    private void submitIfNeeded(Row row) {
+      lookupCount--;
+      long nowNanos = local.getNowNanos();
+      long leadNanos = row.isDeadlineFinal() ? 0 : computeLeadNanos(peers, nowNanos);
+      if (row.getDeadlineClock() > local.clock.getClockAt(nowNanos) + leadNanos) {
+        releaseResources();
+        return;
+      }
+      sizeBytes = OVERHEAD_BYTES_PER_REWRITE + row.valueLength;
+      rewriteBytes += sizeBytes;
+      updates.submitUpdates(key, List.of(), new RequestOptions(), this);
+    }
+
+    @Override
+    public void onSuccess(List<UpdateReply> replies) {
+      expiredCount += isDeletion ? 1 : 0;
+      releaseResources();
+    }
+
+    /** After a failed deletion, the scan of overdue rows finds the key again. */
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      releaseResources();
+    }
+
+    private void releaseResources() {
+      rewriteBytes -= sizeBytes;
+      if (isDeletion) {
+        keysBeingDeleted.remove(ByteBuffer.wrap(key));
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.currant.simulation.check;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+
+/**
+ * Compares what clients have seen of keys that nobody deletes with the logged rows of those keys.
+ * No value is returned after its deadline, is missing before it, or returns once it was missing.
+ */
+public final class ExpiryCheck {
+  /**
+   * One answer.
+   *
+   * @param startClock the lowest clock of a node that could answer, when the request was sent
+   * @param endClock the highest clock of any node by the time of the reply
+   */
+  public record Observation(
+      int keyIndex,
+      long version,
+      boolean hasValue,
+      long startClock,
+      long endClock,
+      Object request) {}
+
+  private final IntFunction<NavigableMap<Long, Entry>> rowsByKeyIndex;
+  private final Predicate<Entry> isCommitted;
+  private final List<Observation> observations = new ArrayList<>();
+
+  public ExpiryCheck(
+      IntFunction<NavigableMap<Long, Entry>> rowsByKeyIndex, Predicate<Entry> isCommitted) {
+    this.rowsByKeyIndex = rowsByKeyIndex;
+    this.isCommitted = isCommitted;
+  }
+
+  public void addObservation(Observation observation) {
+    observations.add(observation);
+  }
+
+  /** Returns the version of the row from which a read got {@code version}. */
+  public long findStoredVersion(int keyIndex, long version) {
+    Entry row = rowsByKeyIndex.apply(keyIndex).get(version - 1);
+    return row != null
+            && row.getAttributes().isDeadlineFinal()
+            && Versions.computeExpiredVersion(row.getVersion()) == version
+        ? row.getVersion()
+        : version;
+  }
+
+  public void checkObservations() {
+    for (Observation observation : observations) {
+      NavigableMap<Long, Entry> rows = rowsByKeyIndex.apply(observation.keyIndex);
+      Entry row = rows.get(observation.version);
+      if (!observation.hasValue) {
+        checkAbsence(observation, rows);
+      } else if (row == null || row.getValue() == null) {
+        throw createViolation(observation, "no value has that version");
+      } else if (row.getAttributes().isExpiredAt(observation.startClock)) {
+        throw createViolation(observation, "the row had expired: " + row.getAttributes());
+      }
+    }
+  }
+
+  /** The last committed value must have expired, or a later one that an update was based on. */
+  private void checkAbsence(Observation observation, NavigableMap<Long, Entry> rows) {
+    Entry next =
+        rows.tailMap(observation.version, false).values().stream()
+            .filter(
+                row ->
+                    isCommitted.test(row) && !row.getAttributes().isExpiredAt(observation.endClock))
+            .findFirst()
+            .orElse(null);
+    boolean hasExpired = false;
+    for (Entry row : rows.headMap(observation.version, true).descendingMap().values()) {
+      hasExpired |= row.getAttributes().isExpiredAt(observation.endClock);
+      if (row.getValue() != null && isCommitted.test(row)) {
+        if (!hasExpired) {
+          throw createViolation(
+              observation,
+              "version " + row.getVersion() + " had not expired: " + row.getAttributes());
+        }
+        if (next != null && Arrays.equals(next.getValue(), row.getValue())) {
+          throw createViolation(
+              observation, "the expired value returned at version " + next.getVersion());
+        }
+        return;
+      }
+    }
+  }
+
+  private static Violation createViolation(Observation observation, String reason) {
+    return new Violation("EXPIRY", observation + ", but " + reason);
+  }
+}
