@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.KeyAttributes;
 import java.time.Duration;
 
 /**
@@ -37,6 +38,15 @@ public interface BulkWriter extends AutoCloseable {
    * that is not a backfill too.
    */
   void backfillRow(byte[] key, byte[] value) throws InterruptedException;
+
+  /**
+   * As {@link #writeRow(byte[], byte[])}, for a row that a scan has returned. It replaces the key's
+   * type, deadline and sequence number without any condition.
+   */
+  void writeRow(byte[] key, byte[] value, KeyAttributes attributes) throws InterruptedException;
+
+  /** As {@link #backfillRow(byte[], byte[])}, with attributes. */
+  void backfillRow(byte[] key, byte[] value, KeyAttributes attributes) throws InterruptedException;
 
   /** As {@link #writeRow}, but deletes the key. A failure is reported with an empty value. */
   void deleteRow(byte[] key) throws InterruptedException;

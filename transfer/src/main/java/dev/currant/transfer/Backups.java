@@ -2,6 +2,7 @@ package dev.currant.transfer;
 
 import dev.currant.client.CurrantClient;
 import dev.currant.client.ScanPage;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Slots;
 import dev.currant.transfer.format.BackupReader;
 import dev.currant.transfer.format.Cells;
@@ -42,10 +43,10 @@ public final class Backups {
       throws IOException, InterruptedException {
     ClusterReader reader = new ClusterReader(client);
     ScanPage page = reader.readPage(0);
-    while (page.keys().isEmpty() && page.nextCursor() != 0) {
+    while (ClusterReader.listRows(page).isEmpty() && page.nextCursor() != 0) {
       page = reader.readPage(page.nextCursor());
     }
-    return page.keys().isEmpty();
+    return ClusterReader.listRows(page).isEmpty();
   }
 
   /**
@@ -57,14 +58,16 @@ public final class Backups {
   public static long compareCluster(CurrantClient client, Path file, ProgressDisplay display)
       throws IOException, InterruptedException {
     try (InputStream input = display.openFileAtStart("comparing", file)) {
-      Comparison comparison = new Comparison(new BackupReader(input), display);
-      new ClusterReader(client).scanCluster(comparison::comparePage);
+      ClusterReader cluster = new ClusterReader(client);
+      Comparison comparison = new Comparison(cluster, new BackupReader(input), display);
+      cluster.scanCluster(comparison::comparePage);
       return comparison.finishComparison();
     }
   }
 
   /** Matches the two sequences one slot at a time, since the order within a slot is unspecified. */
   private static final class Comparison {
+    private final ClusterReader cluster;
     private final RowReader backup;
     private final ProgressDisplay display;
     private final Map<ByteBuffer, Row> unmatchedRows = new HashMap<>();
@@ -73,26 +76,41 @@ public final class Backups {
     private long rowCount;
     private long differenceCount;
 
-    Comparison(RowReader backup, ProgressDisplay display) throws IOException {
+    Comparison(ClusterReader cluster, RowReader backup, ProgressDisplay display)
+        throws IOException {
+      this.cluster = cluster;
       this.backup = backup;
       this.display = display;
       this.nextRow = backup.readRow();
     }
 
-    void comparePage(ScanPage page) throws IOException {
-      for (int index = 0; index < page.keys().size(); index++) {
-        byte[] key = page.keys().get(index);
+    void comparePage(ScanPage page) throws IOException, InterruptedException {
+      for (Row row : ClusterReader.listRows(page)) {
+        byte[] key = row.key();
         advanceToSlot(Slots.computeSlot(key));
         Row expected = takeRow(key);
         if (expected == null) {
           reportDifference(key, "is not in the backup");
-        } else if (!Arrays.equals(expected.value(), page.values().get(index))) {
-          reportDifference(key, "has another value than in the backup");
+        } else {
+          compareRows(
+              row,
+              row.attributes().isDeleted() && cluster.mayHaveExpired(expected)
+                  ? expected.toExpired()
+                  : expected);
         }
       }
     }
 
-    long finishComparison() throws IOException {
+    private void compareRows(Row row, Row expected) {
+      if (!Arrays.equals(expected.value(), row.value())) {
+        reportDifference(row.key(), "has another value than in the backup");
+      } else if (!expected.attributes().equals(row.attributes())) {
+        reportDifference(
+            row.key(), "has another type, deadline or sequence number than in the backup");
+      }
+    }
+
+    long finishComparison() throws IOException, InterruptedException {
       advanceToSlot(Slots.SLOT_COUNT);
       if (differenceCount > 0) {
         throw new IllegalStateException(
@@ -102,7 +120,7 @@ public final class Backups {
     }
 
     /** Reads ahead within the slot only as far as {@code key}, so equal sides need no memory. */
-    private @Nullable Row takeRow(byte[] key) throws IOException {
+    private @Nullable Row takeRow(byte[] key) throws IOException, InterruptedException {
       Row row = unmatchedRows.isEmpty() ? null : unmatchedRows.remove(ByteBuffer.wrap(key));
       if (row != null) {
         return row;
@@ -115,7 +133,7 @@ public final class Backups {
       return row;
     }
 
-    private void advanceToSlot(int slot) throws IOException {
+    private void advanceToSlot(int slot) throws IOException, InterruptedException {
       if (slot == currentSlot) {
         return;
       }
@@ -127,10 +145,13 @@ public final class Backups {
       }
     }
 
-    private @Nullable Row readRowBelow(int endSlot) throws IOException {
+    private @Nullable Row readRowBelow(int endSlot) throws IOException, InterruptedException {
       Row row = nextRow;
       if (row == null || Slots.computeSlot(row.key()) >= endSlot) {
         return null;
+      }
+      if (row.attributes().hasDeadline()) {
+        cluster.measureClusterClock();
       }
       nextRow = backup.readRow();
       rowCount++;
@@ -138,7 +159,10 @@ public final class Backups {
     }
 
     private void reportMissingRow(Row row) {
-      reportDifference(row.key(), "is missing from the cluster");
+      if (!cluster.mayHaveExpired(row)
+          || row.attributes().sequence() != KeyAttributes.NO_SEQUENCE) {
+        reportDifference(row.key(), "is missing from the cluster");
+      }
     }
 
     private void reportDifference(byte[] key, String difference) {

@@ -7,13 +7,17 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
+import dev.currant.protocol.Slots;
 import dev.currant.transfer.format.Row;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterReader {
   static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withConfidence(1).withDeadline(Duration.ofSeconds(10));
+  private static final long CLOCK_MARGIN_NANOS = 1_000_000_000;
   private static final int PAGE_ROW_COUNT = 10_000;
 
   /** The stored values of one batch must fit into the heap, whatever the size of the rows. */
@@ -33,11 +38,15 @@ final class ClusterReader {
 
   @FunctionalInterface
   interface PageVisitor {
-    void visitPage(ScanPage page) throws IOException;
+    void visitPage(ScanPage page) throws IOException, InterruptedException;
   }
 
   private final CurrantClient client;
   private final CallRetrier retrier;
+  private final TransferRuntime runtime;
+
+  /** The highest clock of a shard minus the local monotonic time, once it is measured. */
+  private @Nullable Long clockOffsetNanos;
 
   ClusterReader(CurrantClient client) {
     this(client, TransferRuntime.SYSTEM);
@@ -45,6 +54,7 @@ final class ClusterReader {
 
   ClusterReader(CurrantClient client, TransferRuntime runtime) {
     this.client = client;
+    this.runtime = runtime;
     this.retrier = new CallRetrier(runtime);
   }
 
@@ -86,6 +96,9 @@ final class ClusterReader {
   private List<KeyState> readBatches(List<Row> rows, RequestOptions options)
       throws IOException, InterruptedException {
     List<KeyState> states = new ArrayList<>();
+    if (rows.stream().anyMatch(row -> row.attributes().hasDeadline())) {
+      measureClusterClock();
+    }
     AtomicInteger keyLimit = new AtomicInteger(MAX_BATCH_KEY_COUNT);
     while (states.size() < rows.size()) {
       List<Row> unreadRows = rows.subList(states.size(), rows.size());
@@ -113,12 +126,48 @@ final class ClusterReader {
     List<KeyState> states = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
       ReadResult result = batch.getResult(index);
-      byte[] value = result.getValue();
-      states.add(
-          new KeyState(
-              result.getVersion(), value != null, Arrays.equals(value, rows.get(index).value())));
+      byte[] value = result.getStoredValue();
+      Row row = rows.get(index);
+      boolean equalsRow =
+          value == null
+              ? row.attributes().isDeleted() || mayHaveExpired(row)
+              : !row.attributes().isDeleted()
+                  && result.isHash() == row.attributes().isHash()
+                  && Arrays.equals(value, row.value());
+      states.add(new KeyState(result.getVersion(), value != null, equalsRow));
     }
     return states;
+  }
+
+  /** Call it before {@link #mayHaveExpired}. */
+  void measureClusterClock() throws IOException, InterruptedException {
+    if (clockOffsetNanos == null) {
+      long startNanos = runtime.getMonotonicNanos();
+      clockOffsetNanos = Collections.max(fetchVersionBounds().values()) - startNanos;
+    }
+  }
+
+  /** Returns whether the cluster's clock, not the local one, may have passed the row's deadline. */
+  boolean mayHaveExpired(Row row) {
+    return row.isExpiredAt(
+        runtime.getMonotonicNanos()
+            + Objects.requireNonNullElse(clockOffsetNanos, 0L)
+            + CLOCK_MARGIN_NANOS);
+  }
+
+  /** Returns the keys and the deleted keys of {@code page}, in order of slot. */
+  static List<Row> listRows(ScanPage page) {
+    List<Row> rows = new ArrayList<>();
+    for (int index = 0; index < page.keys().size(); index++) {
+      rows.add(
+          new Row(page.keys().get(index), page.values().get(index), page.attributes().get(index)));
+    }
+    if (!page.deletedKeys().isEmpty()) {
+      page.deletedKeys()
+          .forEach(deleted -> rows.add(new Row(deleted.key(), new byte[0], deleted.attributes())));
+      rows.sort(Comparator.comparingInt(row -> Slots.computeSlot(row.key())));
+    }
+    return rows;
   }
 
   /** Visits every page in order. The next page travels while the visitor runs. */

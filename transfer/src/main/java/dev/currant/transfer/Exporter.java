@@ -8,6 +8,7 @@ import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.Slots;
 import dev.currant.transfer.format.ChangeWriter;
 import dev.currant.transfer.format.FileFormat;
+import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,10 +41,12 @@ public final class Exporter {
       new ClusterReader(client)
           .scanCluster(
               page -> {
-                for (int index = 0; index < page.keys().size(); index++) {
-                  writer.writeRow(page.keys().get(index), page.values().get(index));
+                for (Row row : ClusterReader.listRows(page)) {
+                  if (writer.keepsDeletedKeys() || !row.attributes().isDeleted()) {
+                    writer.writeRow(row);
+                    rowCount.incrementAndGet();
+                  }
                 }
-                rowCount.addAndGet(page.keys().size());
                 long cursor = page.nextCursor() == 0 ? ScanPage.END_CURSOR : page.nextCursor();
                 bar.progress().stepTo(cursor * Slots.SLOT_COUNT / ScanPage.END_CURSOR);
               });
@@ -69,7 +72,7 @@ public final class Exporter {
       ChangeWriter writer = format.createChangeWriter(file.getStream());
       while (true) {
         for (Change change : page.changes()) {
-          writer.writeChange(change.key(), change.value(), change.version());
+          writer.writeChange(change.key(), change.value(), change.version(), change.attributes());
         }
         rowCount += page.changes().size();
         if (page.caughtUp()) {

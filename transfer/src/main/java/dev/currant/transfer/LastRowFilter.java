@@ -4,6 +4,7 @@ import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -119,6 +120,9 @@ final class LastRowFilter implements RowReader {
       digest.update(lengths.clear().putInt(row.key().length).putInt(row.value().length).array());
       digest.update(row.key());
       digest.update(row.value());
+      if (!row.attributes().isEmpty()) {
+        digest.update(row.attributes().formatText().getBytes(StandardCharsets.US_ASCII));
+      }
     }
     inputRowCount += batch.size();
     return batch;

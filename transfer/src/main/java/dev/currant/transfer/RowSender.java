@@ -5,6 +5,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.transfer.ClusterReader.KeyState;
@@ -34,6 +35,10 @@ final class RowSender {
   private final PurgedKeyPolicy purgedKeyPolicy;
   private final List<Row> unknownRows = new ArrayList<>();
   private long unknownBytes;
+
+  /** The attributes that {@link BulkWriter.FailureListener} does not report. */
+  private final NavigableMap<Long, KeyAttributes> attributesByRowIndex = new TreeMap<>();
+
   private NavigableMap<Integer, Long> versionBounds = new TreeMap<>();
 
   /** Until then, a node may accept an attempt whose outcome is unknown. */
@@ -198,24 +203,33 @@ final class RowSender {
     };
   }
 
-  private void startAttempt(Row row, long maxReplacedVersion) throws InterruptedException {
+  private void startAttempt(Row fileRow, long maxReplacedVersion) throws InterruptedException {
+    Row row = fileRow;
+    if (!row.attributes().isEmpty()) {
+      if (mode == WriteMode.REPLACE
+          && row.isExpiredAt(versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue())) {
+        row = row.toExpired();
+      }
+      attributesByRowIndex.headMap(writer.getFirstUnfinishedRowIndex()).clear();
+      attributesByRowIndex.put(attemptCount, row.attributes());
+    }
     writer.setMaxReplacedVersion(maxReplacedVersion);
     switch (mode) {
-      case REPLACE -> writer.writeRow(row.key(), row.value());
-      case BACKFILL -> writer.backfillRow(row.key(), row.value());
+      case REPLACE -> writer.writeRow(row.key(), row.value(), row.attributes());
+      case BACKFILL -> writer.backfillRow(row.key(), row.value(), row.attributes());
       case DELETE -> writer.deleteRow(row.key());
     }
     attemptCount++;
     possibleWriteCount++;
   }
 
-  private void recordFailure(
-      long unusedRowIndex, byte[] key, byte[] value, CurrantException error) {
+  private void recordFailure(long rowIndex, byte[] key, byte[] value, CurrantException error) {
+    Row row = new Row(key, value, attributesByRowIndex.getOrDefault(rowIndex, KeyAttributes.NONE));
     if (error.getCode() == ErrorCode.UNKNOWN) {
-      unknownRows.add(new Row(key, value));
+      unknownRows.add(row);
       attemptExpiryNanos = runtime.getMonotonicNanos() + BulkWriter.WRITE_DEADLINE.toNanos();
     } else if (error.getReason() == ErrorReason.MAX_VERSION_EXCEEDED) {
-      unknownRows.add(new Row(key, value));
+      unknownRows.add(row);
       possibleWriteCount--;
     } else {
       refusal = error;

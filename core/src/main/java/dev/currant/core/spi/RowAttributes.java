@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import dev.currant.protocol.KeyAttributes;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,8 +22,8 @@ public record RowAttributes(
     boolean isDeadlineFinal,
     long sequence,
     long originalVersion) {
-  public static final long NO_DEADLINE = 0;
-  public static final long NO_SEQUENCE = -1;
+  public static final long NO_DEADLINE = KeyAttributes.NO_DEADLINE;
+  public static final long NO_SEQUENCE = KeyAttributes.NO_SEQUENCE;
   public static final long NO_ORIGINAL_VERSION = -1;
 
   /** The attributes of a plain row, the only kind that release 0.2.0 reads. */
@@ -42,6 +43,14 @@ public record RowAttributes(
   /** Returns whether the row is a result to which no client's update was applied. */
   public boolean isRewrite() {
     return originalVersion != NO_ORIGINAL_VERSION;
+  }
+
+  /** Returns the attributes that a plain write stores for {@code attributes}. */
+  public static RowAttributes createFrom(KeyAttributes attributes) {
+    return attributes.isEmpty()
+        ? NONE
+        : new RowAttributes(
+            false, attributes.isHash(), attributes.deadlineMillis(), false, attributes.sequence());
   }
 
   public boolean isPlain() {

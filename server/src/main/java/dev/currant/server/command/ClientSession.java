@@ -32,6 +32,9 @@ final class ClientSession implements CommandHandler {
 
   boolean hasRequestedLease;
 
+  /** Whether the last {@code LEASE} had {@code MAXVALUE}, so that reads report deadlines. */
+  boolean cachesAttributes;
+
   /** The node's count of stale estimates at the last input that no backpressure had delayed. */
   long staleEstimateMark;
 

@@ -81,6 +81,7 @@ final class KeyCommands {
     int firstIndex = type.firstKeyIndex;
     int endIndex = arguments.getCount();
     settings.usesLeases = session.hasRequestedLease;
+    settings.requestsAttributes = session.cachesAttributes;
     ReadFormat format;
     switch (type) {
       case GET -> format = ReadFormat.GET;
@@ -121,6 +122,7 @@ final class KeyCommands {
       case LEASE -> {
         session.hasRequestedLease = true;
         optionParser.parseOptions(session, 1, false);
+        session.cachesAttributes = settings.maxReplyValueBytes != RequestSettings.NO_MAX_VALUE;
         LeaseCommand.executeLease(
             session, dispatcher.shard.getServingView(), settings.options, writer);
         return null;
@@ -210,7 +212,13 @@ final class KeyCommands {
                 blockingTasks,
                 pageSettings,
                 new ScanRequest.Query(
-                    cursor, MAX_SCAN_ROW_COUNT, pattern, false, false, ownShardOnly)));
+                    cursor,
+                    MAX_SCAN_ROW_COUNT,
+                    pattern,
+                    /* typeName= */ null,
+                    false,
+                    false,
+                    ownShardOnly)));
   }
 
   private static boolean scansOwnShardOnly(ClientSession session) {
@@ -234,11 +242,14 @@ final class KeyCommands {
       } else if (arguments.matchesName(index, "FORMEROWNER")) {
         source = ChangesRequest.Source.FORMER_OWNER_LOG;
         index++;
+      } else if (arguments.matchesName(index, "WITHATTRIBUTES")) {
+        settings.requestsAttributes = true;
+        index++;
       } else if (arguments.matchesName(index, "LOGONLY")) {
         source = ChangesRequest.Source.OWNER_LOG;
         index++;
       } else {
-        index = optionParser.parseOption(session, index, "COUNT, ");
+        index = optionParser.parseOption(session, index, "COUNT, WITHATTRIBUTES, ");
       }
     }
     optionParser.chargeQueuedTime(false);
@@ -259,9 +270,11 @@ final class KeyCommands {
     long rowLimit = DEFAULT_SCAN_ROW_COUNT;
     byte[] pattern = {'*'};
     boolean withValues = false;
+    String typeName = null;
     for (int index = 2; index < arguments.getCount(); ) {
       String option = arguments.getText(index).toUpperCase(Locale.ROOT);
-      if (withToken && option.equals("WITHVALUES")) {
+      if (withToken && (option.equals("WITHVALUES") || option.equals("WITHATTRIBUTES"))) {
+        settings.requestsAttributes |= option.equals("WITHATTRIBUTES");
         withValues = true;
         index++;
         continue;
@@ -271,7 +284,9 @@ final class KeyCommands {
             optionParser.parseOption(
                 session,
                 index,
-                withToken ? "MATCH, COUNT, TYPE, WITHVALUES, " : "MATCH, COUNT, TYPE, ");
+                withToken
+                    ? "MATCH, COUNT, TYPE, WITHVALUES, WITHATTRIBUTES, "
+                    : "MATCH, COUNT, TYPE, ");
         continue;
       }
       optionParser.requireValue(index);
@@ -280,8 +295,11 @@ final class KeyCommands {
       } else if (option.equals("MATCH")) {
         KeyLimits.getKeyLength(arguments, index + 1);
         pattern = arguments.copyBytes(index + 1);
-      } else if (!arguments.getText(index + 1).equalsIgnoreCase("string")) {
-        cursor = ScanRequest.END_CURSOR;
+      } else {
+        typeName = arguments.getText(index + 1);
+        if (!typeName.equalsIgnoreCase("string") && !typeName.equalsIgnoreCase("hash")) {
+          cursor = ScanRequest.END_CURSOR;
+        }
       }
       index += 2;
     }
@@ -292,6 +310,7 @@ final class KeyCommands {
             cursor,
             (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
             pattern,
+            typeName,
             withToken,
             withValues,
             !withToken && scansOwnShardOnly(session));

@@ -6,6 +6,7 @@ import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Versions;
 import dev.currant.server.io.PendingReply;
@@ -55,6 +56,9 @@ final class WriteCommands {
   PendingReply createRequest(ClientSession session, CommandType type) {
     optionParser.resetParser();
     KeyLimits.getKeyLength(arguments, type.firstKeyIndex);
+    if (type == CommandType.CSET && AttributeList.isPresent(arguments, 3)) {
+      return createPlainWrites(session, type, 3);
+    }
     return switch (type) {
       case MSET, DEL, UNLINK, CMSET, CMDEL -> createMultiKeyWrite(session, type);
       case CSET, CDEL, CINCRBY ->
@@ -83,27 +87,49 @@ final class WriteCommands {
       throw type.createArityError();
     }
     KeyLimits.checkKeyCount((endIndex - firstIndex) / step);
-    optionParser.parseOptions(session, endIndex, true);
+    return createPlainWrites(session, type, endIndex);
+  }
+
+  /** Parses the keys and values before {@code endIndex}, and the options from there on. */
+  private PendingReply createPlainWrites(ClientSession session, CommandType type, int endIndex) {
+    boolean hasValues =
+        type == CommandType.MSET || type == CommandType.CMSET || type == CommandType.CSET;
+    int step = hasValues ? 2 : 1;
+    int firstIndex = type.firstKeyIndex;
+    List<KeyAttributes> attributeList = List.of();
+    if (hasValues && AttributeList.isPresent(arguments, endIndex)) {
+      requireFinalizedUpgrade();
+      attributeList = AttributeList.parseList(arguments, firstIndex, endIndex);
+    }
+    optionParser.parseOptions(session, attributeList.isEmpty() ? endIndex : endIndex + 2, true);
     for (int index = firstIndex; index < endIndex; index += step) {
       KeyLimits.getKeyLength(arguments, index);
     }
-    checkPlainWrite(session, hasValues);
+    checkPlainWrite(
+        session, hasValues && attributeList.stream().noneMatch(KeyAttributes::isDeleted));
 
-    if (hasCount
+    if ((type == CommandType.CMSET || type == CommandType.CMDEL)
         && settings.tagged
         && settings.options.bulk
         && settings.options.maxReplacedVersion == Versions.MAX_VERSION) {
       BatchWriteRequest batched =
           new BatchWriteRequest(
               session.connection.getReplies(), dispatcher, session.keyOrder, settings);
-      if (batched.tryAddRows(arguments, firstIndex, endIndex, hasValues)) {
+      if (batched.tryAddRows(arguments, firstIndex, endIndex, hasValues, attributeList)) {
         return batched;
       }
     }
 
     WriteRequest request = createWriteRequest(session, type);
     for (int index = firstIndex; index < endIndex; index += step) {
-      request.addKey(arguments.copyBytes(index), hasValues ? arguments.copyBytes(index + 1) : null);
+      KeyAttributes attributes =
+          attributeList.isEmpty()
+              ? KeyAttributes.NONE
+              : attributeList.get((index - firstIndex) / step);
+      request.addKey(
+          arguments.copyBytes(index),
+          hasValues && !attributes.isDeleted() ? arguments.copyBytes(index + 1) : null,
+          attributes);
     }
     return request;
   }
@@ -122,7 +148,7 @@ final class WriteCommands {
     }
     settings.expiry = replace.expiry();
     WriteRequest request = createWriteRequest(session, type);
-    request.addKey(key, replace.value());
+    request.addKey(key, replace.value(), KeyAttributes.NONE);
     return request;
   }
 

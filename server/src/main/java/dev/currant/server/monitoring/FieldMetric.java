@@ -79,6 +79,16 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               1,
               "Replica failures, such as a full disk."),
           new FieldMetric(
+              "expired_keys",
+              "expired_keys_total",
+              1,
+              "Keys that this node has had deleted at their deadline."),
+          new FieldMetric(
+              "expiry_lag_ms",
+              "expiry_lag_seconds",
+              1e-3,
+              "How long the oldest expired key has waited for its deletion."),
+          new FieldMetric(
               "purged_tombstones",
               "purged_tombstones_total",
               1,

@@ -8,6 +8,7 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.server.io.ReplyQueue;
@@ -35,8 +36,16 @@ public final class BatchWriteRequest extends KeyRequest {
     this.dispatcher = dispatcher;
   }
 
-  /** Copies the rows, or returns false if another shard stores a key. */
-  public boolean tryAddRows(Arguments arguments, int firstIndex, int endIndex, boolean hasValues) {
+  /**
+   * Copies the rows, or returns false if another shard stores a key. {@code attributeList} may be
+   * empty.
+   */
+  public boolean tryAddRows(
+      Arguments arguments,
+      int firstIndex,
+      int endIndex,
+      boolean hasValues,
+      List<KeyAttributes> attributeList) {
     int step = hasValues ? 2 : 1;
     Batch batch = addBatch(arguments, firstIndex, endIndex, step);
     byte[] buffer = arguments.getBuffer();
@@ -48,7 +57,14 @@ public final class BatchWriteRequest extends KeyRequest {
         return false;
       }
       int valueOffset = hasValues ? arguments.getOffset(index + 1) : 0;
-      int valueLength = hasValues ? arguments.getLength(index + 1) : RowBatch.TOMBSTONE_LENGTH;
+      KeyAttributes attributes =
+          attributeList.isEmpty()
+              ? KeyAttributes.NONE
+              : attributeList.get((index - firstIndex) / step);
+      int valueLength =
+          hasValues && !attributes.isDeleted()
+              ? arguments.getLength(index + 1)
+              : RowBatch.TOMBSTONE_LENGTH;
       while (!batch.rows.tryAddRow(
           buffer,
           keyOffset,
@@ -56,7 +72,7 @@ public final class BatchWriteRequest extends KeyRequest {
           buffer,
           valueOffset,
           valueLength,
-          RowAttributes.NONE,
+          RowAttributes.createFrom(attributes),
           slot)) {
         batch = addBatch(arguments, index, endIndex, step);
       }
@@ -179,6 +195,7 @@ public final class BatchWriteRequest extends KeyRequest {
                 BatchWriteRequest.this, row.getKey(), row.getSlot(), true, row.getValue());
         write.deadlineNanos = operation.deadlineNanos;
         write.hasDeadline = true;
+        write.attributes = RowReplies.describeAttributes(row.getValue(), row.getAttributes());
         rowOperations.add(write);
         dispatcher.startOperation(write);
       }

@@ -247,6 +247,7 @@ public final class ChangesRequest extends ShardPageRequest {
     calls.addArgument(cursor.formatCursor(dispatcher.shard.getClusterId()));
     calls.addArgument("COUNT");
     calls.addArgument(Integer.toString(count));
+    RowReplies.requestAttributes(calls);
   }
 
   @Override
@@ -277,9 +278,9 @@ public final class ChangesRequest extends ShardPageRequest {
   }
 
   private static Entry parseRow(Reply item) {
-    return new Entry(
+    return RowReplies.parseRow(
         item.getElement(0).getBytes(),
-        item.getElement(1).isNil() ? null : item.getElement(1).getBytes(),
+        item.getElement(1),
         RemoteCalls.parseVersion(item.getElement(2)));
   }
 
@@ -293,12 +294,7 @@ public final class ChangesRequest extends ShardPageRequest {
           for (Entry row : rows) {
             writer.writeArrayHeader(3);
             writer.writeBulk(row.getKey());
-            byte[] value = row.getValue();
-            if (value == null) {
-              writer.writeNull();
-            } else {
-              writer.writeBulk(value);
-            }
+            RowReplies.writeValue(writer, row, settings.repliesWithAttributes());
             writer.writeVersion(row.getVersion());
           }
           writer.writeToken(settings.token);

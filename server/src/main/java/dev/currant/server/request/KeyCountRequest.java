@@ -4,6 +4,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.forward.ForwardedRequest;
@@ -173,6 +174,7 @@ public final class KeyCountRequest extends BarrierReply {
   }
 
   private long countPage(LocalReplicaView replica, long position) throws IOException {
+    long clock = replica.instance().replica().getShardClock();
     return replica
         .instance()
         .storage()
@@ -183,7 +185,9 @@ public final class KeyCountRequest extends BarrierReply {
             PAGE_ROW_COUNT,
             RowScanner.MAX_PAGE_BYTES,
             row -> {
-              if (row.isUserValue() && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
+              if (row.isUserValue()
+                  && RowAttributes.convertToClock(row.getDeadlineMillis()) > clock
+                  && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
                 keyCount++;
               }
             });

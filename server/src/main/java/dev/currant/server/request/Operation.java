@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.time.Times;
 import dev.currant.core.update.Update;
+import dev.currant.protocol.KeyAttributes;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class Operation {
 
   /** Null for a read or a delete. */
   final byte @Nullable [] value;
+
+  /** What {@code ATTRIBUTES} has given for this write. */
+  KeyAttributes attributes = KeyAttributes.NONE;
 
   /** Null unless this write is an atomic update. */
   @Nullable List<Update> updates;

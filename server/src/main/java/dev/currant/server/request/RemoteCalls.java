@@ -217,6 +217,15 @@ final class RemoteCalls {
   }
 
   private void addWrite(Operation write) {
+    if (!write.attributes.isEmpty()) {
+      addArgument("CSET");
+      addArgument(write.key);
+      addArgument(write.value == null ? new byte[0] : write.value);
+      addArgument("ATTRIBUTES");
+      addArgument(write.attributes.formatText());
+      return;
+    }
+
     addArgument(write.group != null ? "UPDATEGROUP" : write.value == null ? "CDEL" : "CSET");
     addArgument(write.key);
     if (write.group != null) {

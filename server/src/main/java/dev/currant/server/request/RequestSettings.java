@@ -40,6 +40,9 @@ public final class RequestSettings {
   /** Whether the connection has asked for a lease. */
   public boolean usesLeases;
 
+  /** Whether a read has asked for attributes without {@code MAXVALUE}. */
+  public boolean requestsAttributes;
+
   /** Whether a read must not return an older version than earlier such reads in this region. */
   public boolean monotonic;
 
@@ -178,7 +181,7 @@ public final class RequestSettings {
 
   /** Returns whether the sender needs a row's stored value, type and deadline. */
   boolean repliesWithAttributes() {
-    return maxReplyValueBytes != NO_MAX_VALUE;
+    return maxReplyValueBytes != NO_MAX_VALUE || requestsAttributes;
   }
 
   public RequestSettings copySettings() {
@@ -189,6 +192,7 @@ public final class RequestSettings {
     copy.local = local;
     copy.senderEpoch = senderEpoch;
     copy.usesLeases = usesLeases;
+    copy.requestsAttributes = requestsAttributes;
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.monotonic = monotonic;
     copy.holdsInTakeover = holdsInTakeover;

@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
 import dev.currant.storage.rows.RowScanner;
@@ -19,18 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class ScanRequest extends ShardPageRequest {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
 
-  /** What to scan. The pattern is a {@link GlobPattern}. */
+  /**
+   * What to scan. The pattern is a {@link GlobPattern}. A null {@code typeName} matches every type.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   public record Query(
       long cursor,
       int rowLimit,
       byte[] pattern,
+      @Nullable String typeName,
       boolean withToken,
       boolean withValues,
       boolean ownShardOnly) {}
 
-  /** The elements are keys, or alternating keys and values. */
-  private record Page(long nextCursor, List<byte[]> elements) {}
+  /** A forwarded page has no versions, and empty values unless the query asks for values. */
+  private record Page(long nextCursor, List<Entry> rows) {}
 
   /** Takes the outcome of a page that is part of a larger request. */
   interface PageListener {
@@ -103,7 +107,32 @@ public final class ScanRequest extends ShardPageRequest {
         replica,
         span,
         () -> readPage(replica, span.endSlot()),
-        page -> completeLocalPage(replica, page));
+        page -> readOverdueRows(replica, page));
+  }
+
+  private void readOverdueRows(LocalReplicaView replica, Page page) {
+    Runnable onRead =
+        () -> {
+          page.rows().removeIf(row -> !matchesType(row));
+          dispatcher.shard.mergeSessionClock(settings.token, replica);
+          completeLocalPage(replica, page);
+        };
+    dispatcher.shard.beginPipeline();
+    new OverdueRowReads(page.rows(), onRead, this::handleFailure)
+        .startReads(
+            replica.reader(),
+            createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
+  }
+
+  private boolean matchesType(Entry row) {
+    if (row.getValue() == null) {
+      return query.typeName() == null
+          && query.withValues()
+          && settings.repliesWithAttributes()
+          && !row.isPurgeable();
+    }
+    return query.typeName() == null
+        || query.typeName().equalsIgnoreCase(row.getAttributes().isHash() ? "hash" : "string");
   }
 
   private void completeLocalPage(LocalReplicaView replica, Page page) {
@@ -131,17 +160,9 @@ public final class ScanRequest extends ShardPageRequest {
   private Page readPage(LocalReplicaView replica, int endSlot) throws IOException {
     ScanPage page =
         replica.instance().storage().scanner().scanRows(cursor, endSlot, query.rowLimit());
-    List<byte[]> elements = new ArrayList<>();
-    for (Entry row : page.rows()) {
-      byte[] value = row.getValue();
-      if (value != null && GlobPattern.matchesPattern(query.pattern(), row.getKey())) {
-        elements.add(row.getKey());
-        if (query.withValues()) {
-          elements.add(value);
-        }
-      }
-    }
-    return new Page(page.nextCursor() % END_CURSOR, elements);
+    List<Entry> rows = new ArrayList<>(page.rows());
+    rows.removeIf(row -> !GlobPattern.matchesPattern(query.pattern(), row.getKey()));
+    return new Page(page.nextCursor() % END_CURSOR, rows);
   }
 
   @Override
@@ -154,14 +175,29 @@ public final class ScanRequest extends ShardPageRequest {
     calls.addArgument(query.pattern());
     if (query.withValues()) {
       calls.addArgument("WITHVALUES");
+      RowReplies.requestAttributes(calls);
+    }
+    if (query.typeName() != null) {
+      calls.addArgument("TYPE");
+      calls.addArgument(query.typeName());
     }
   }
 
   @Override
   void completeForwardedPage(Reply reply) {
-    List<byte[]> elements =
-        reply.getElement(1).getElements().stream().map(Reply::getBytes).toList();
-    completePage(new Page(Long.parseLong(reply.getElement(0).getText()), elements));
+    Reply elements = reply.getElement(1);
+    List<Entry> rows = new ArrayList<>();
+    for (int index = 0;
+        index < elements.getElements().size();
+        index += query.withValues() ? 2 : 1) {
+      byte[] key = elements.getElement(index).getBytes();
+      rows.add(
+          query.withValues()
+              ? RowReplies.parseRow(key, elements.getElement(index + 1), Versions.NEVER_WRITTEN)
+              : new Entry(key, new byte[0], Versions.NEVER_WRITTEN));
+    }
+    rows.removeIf(row -> row.getValue() == null && !matchesType(row));
+    completePage(new Page(Long.parseLong(reply.getElement(0).getText()), rows));
   }
 
   private static long skipExcludedSlots(long startCursor, Query query, Dispatcher dispatcher) {
@@ -215,7 +251,7 @@ public final class ScanRequest extends ShardPageRequest {
             ? 0
             : skipExcludedSlots(page.nextCursor(), query, dispatcher) % END_CURSOR;
     if (listener != null) {
-      listener.receivePage(nextCursor, page.elements());
+      listener.receivePage(nextCursor, page.rows().stream().map(Entry::getKey).toList());
       return;
     }
 
@@ -223,8 +259,13 @@ public final class ScanRequest extends ShardPageRequest {
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
           writer.writeBulkNumber(nextCursor);
-          writer.writeArrayHeader(page.elements().size());
-          page.elements().forEach(writer::writeBulk);
+          writer.writeArrayHeader(page.rows().size() * (query.withValues() ? 2 : 1));
+          for (Entry row : page.rows()) {
+            writer.writeBulk(row.getKey());
+            if (query.withValues()) {
+              RowReplies.writeValue(writer, row, settings.repliesWithAttributes());
+            }
+          }
           if (query.withToken()) {
             writer.writeToken(settings.token);
           }

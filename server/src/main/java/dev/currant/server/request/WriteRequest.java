@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.RespWriter;
@@ -36,8 +37,9 @@ public final class WriteRequest extends KeyRequest {
   }
 
   /** A null {@code value} deletes the key. */
-  public void addKey(byte[] key, byte @Nullable [] value) {
+  public void addKey(byte[] key, byte @Nullable [] value, KeyAttributes attributes) {
     Operation write = new Operation(this, key, Slots.computeSlot(key), true, value);
+    write.attributes = attributes;
     if (format == Format.EXISTING_COUNT) {
       write.precondition = new Operation(this, key, write.slot, false, null);
       operations.add(write.precondition);

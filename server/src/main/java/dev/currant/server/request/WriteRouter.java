@@ -5,6 +5,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
@@ -147,6 +148,9 @@ final class WriteRouter {
         shard.copyOptions(write.request.settings, write.deadlineNanos - nowNanos);
     Replica coordinator = replica.instance().replica();
     if (write.group == null) {
+      if (!write.attributes.isEmpty()) {
+        options.attributes = RowAttributes.createFrom(write.attributes);
+      }
       coordinator.submitWrite(
           write.key, write.value, options, new LocalWrite<>(write, replica, Outcome::createWrite));
     } else {

@@ -93,6 +93,7 @@ public final class RowScanner {
     return visitor.nextPosition;
   }
 
+  /** Returns the keys with a value, and the deleted keys with a sequence number. */
   public ScanPage scanRows(long cursor, int endSlot, int rowLimit) throws IOException {
     if (endSlot < 0 || endSlot > Slots.SLOT_COUNT || rowLimit < 1) {
       throw new IllegalArgumentException("invalid endSlot " + endSlot + " or rowLimit " + rowLimit);
@@ -109,7 +110,7 @@ public final class RowScanner {
             rowLimit,
             MAX_PAGE_BYTES,
             row -> {
-              if (row.isUserValue()) {
+              if (!row.isPurgeable() && !row.isJobRecord()) {
                 rows.add(row.toEntry());
               }
             });

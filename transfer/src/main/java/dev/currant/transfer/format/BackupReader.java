@@ -2,8 +2,11 @@ package dev.currant.transfer.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.KeyAttributes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +41,32 @@ public final class BackupReader implements RowReader {
     if (finished) {
       return null;
     }
-    int keyLength = block.remaining() < 2 * Integer.BYTES ? -1 : block.getInt();
-    int valueLength = keyLength < 0 ? -1 : block.getInt();
+    if (block.remaining() < 2 * Integer.BYTES) {
+      throw createDamageError("has a row with invalid lengths");
+    }
+    int keyField = block.getInt();
+    int keyLength = keyField & ~BackupWriter.HAS_ATTRIBUTES;
+    int valueLength = block.getInt();
     if (valueLength < 0 || (long) keyLength + valueLength > block.remaining()) {
       throw createDamageError("has a row with invalid lengths");
     }
     Row row = new Row(new byte[keyLength], new byte[valueLength]);
     block.get(row.key()).get(row.value());
-    return row;
+    return keyField == keyLength ? row : readAttributes(row);
+  }
+
+  private Row readAttributes(Row row) {
+    try {
+      byte[] text = new byte[Byte.toUnsignedInt(block.get())];
+      block.get(text);
+      KeyAttributes attributes = KeyAttributes.parseText(new String(text, ISO_8859_1));
+      if (attributes.isHash()) {
+        HashCodec.decodeFields(row.value());
+      }
+      return new Row(row.key(), row.value(), attributes);
+    } catch (BufferUnderflowException | IllegalArgumentException exception) {
+      throw createDamageError("has a row with invalid attributes");
+    }
   }
 
   private void readBlock() throws IOException {

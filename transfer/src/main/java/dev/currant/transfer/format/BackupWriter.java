@@ -12,11 +12,13 @@ import java.util.zip.CRC32C;
 /**
  * Writes a backup: {@link #SIGNATURE}, blocks of rows, and an empty block. A block is its length,
  * its rows, and the CRC32C of all lengths and rows so far, so a missing or moved block fails like a
- * changed one. A row is the lengths of its key and value, then both. Integers are 4 bytes,
- * big-endian.
+ * changed one. A row is the lengths of its key and value, then both. A row with attributes has the
+ * top bit of its key length set, and ends with their text, after its length in one byte. Integers
+ * are 4 bytes, big-endian.
  */
 public final class BackupWriter implements RowWriter {
   static final String SIGNATURE = "Currant backup 1\n";
+  static final int HAS_ATTRIBUTES = Integer.MIN_VALUE;
   static final int MAX_BLOCK_BYTES = 2 * Limits.MAX_VALUE_BYTES;
 
   private final DataOutputStream output;
@@ -29,11 +31,20 @@ public final class BackupWriter implements RowWriter {
   }
 
   @Override
-  public void writeRow(byte[] key, byte[] value) throws IOException {
-    if (block.remaining() < 2 * Integer.BYTES + key.length + value.length) {
+  public void writeRow(Row row) throws IOException {
+    byte[] attributes =
+        row.attributes().isEmpty()
+            ? Cells.EMPTY_VALUE
+            : row.attributes().formatText().getBytes(US_ASCII);
+    int attributeBytes = attributes.length == 0 ? 0 : 1 + attributes.length;
+    if (block.remaining() < 2 * Integer.BYTES + row.getSizeBytes() + attributeBytes) {
       writeBlock();
     }
-    block.putInt(key.length).putInt(value.length).put(key).put(value);
+    block.putInt(row.key().length | (attributeBytes == 0 ? 0 : HAS_ATTRIBUTES));
+    block.putInt(row.value().length).put(row.key()).put(row.value());
+    if (attributeBytes > 0) {
+      block.put((byte) attributes.length).put(attributes);
+    }
   }
 
   @Override
@@ -43,6 +54,11 @@ public final class BackupWriter implements RowWriter {
     }
     writeBlock();
     output.flush();
+  }
+
+  @Override
+  public boolean keepsDeletedKeys() {
+    return true;
   }
 
   private void writeBlock() throws IOException {

@@ -3,15 +3,19 @@ package dev.currant.transfer.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
- * The rules that CSV and JSON Lines share. In a row whose {@code encoding} is {@code base64}, and
- * only there, a key or value that starts with {@code base64:} stands for the decoded bytes.
+ * The rules that CSV and JSON Lines share. A row's {@code encoding} is the optional word {@code
+ * base64} and the text of its {@link KeyAttributes}. Only with that word, a key or value that
+ * starts with {@code base64:} stands for the decoded bytes.
  */
 public final class Cells {
   static final String KEY_FIELD = "key";
@@ -33,6 +37,8 @@ public final class Cells {
   private static final String BASE64_PREFIX = BASE64_ENCODING + ":";
   private static final byte[] BASE64_PREFIX_BYTES = BASE64_PREFIX.getBytes(US_ASCII);
   private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
+  private static final Pattern ATTRIBUTE_LIST =
+      Pattern.compile("( ?(hash|deleted|(deadline|sequence)=[0-9]+)){1,3}");
   private static final int MAX_QUOTED_CHARACTERS = 60;
 
   private Cells() {}
@@ -71,22 +77,52 @@ public final class Cells {
   }
 
   /** Applies {@code encoding} and the size limits. */
-  static Row createRow(byte[] keyCell, byte[] valueCell, String encoding) throws BadRowException {
+  static Row createRow(byte[] keyCell, byte[] valueCell, String encoding, boolean keysOnly)
+      throws BadRowException {
     if (keyCell.length == 0) {
       throw new BadRowException("the key is empty");
     }
-    boolean encoded = isBase64Encoding(encoding);
-    if (!encoded && !encoding.isBlank()) {
+    String words = encoding.strip().toLowerCase(Locale.ROOT);
+    boolean encoded = words.equals(BASE64_ENCODING) || words.startsWith(BASE64_ENCODING + " ");
+    KeyAttributes attributes;
+    try {
+      attributes =
+          KeyAttributes.parseText(
+              encoded ? words.substring(BASE64_ENCODING.length()).strip() : words);
+    } catch (IllegalArgumentException exception) {
       throw new BadRowException(
-          "encoding is %s; it must be empty or base64".formatted(quoteText(encoding)));
+          "encoding is %s; it must be empty or base64, and may go on with attributes: %s"
+              .formatted(quoteText(encoding), exception.getMessage()));
     }
+    byte[] key = decodeCell(KEY_FIELD, keyCell, encoded, Limits.MAX_KEY_BYTES);
+    if (keysOnly) {
+      return new Row(key, EMPTY_VALUE);
+    }
+    if (attributes.isDeleted()) {
+      throw new BadRowException("the row is a delete");
+    }
+    byte[] value =
+        attributes.isHash()
+            ? HashText.parseHash(decodeCell(VALUE_FIELD, valueCell, encoded, MAX_RECORD_BYTES))
+            : valueCell;
     return new Row(
-        decodeCell(KEY_FIELD, keyCell, encoded, Limits.MAX_KEY_BYTES),
-        decodeCell(VALUE_FIELD, valueCell, encoded, Limits.MAX_VALUE_BYTES));
+        key,
+        decodeCell(VALUE_FIELD, value, encoded && !attributes.isHash(), Limits.MAX_VALUE_BYTES),
+        attributes);
+  }
+
+  static String formatEncoding(boolean usesBase64, KeyAttributes attributes) {
+    return ((usesBase64 ? BASE64_ENCODING + " " : "") + attributes.formatText()).strip();
   }
 
   static boolean isBase64Encoding(String encoding) {
-    return encoding.strip().equalsIgnoreCase(BASE64_ENCODING);
+    return encoding.strip().equalsIgnoreCase(BASE64_ENCODING)
+        || (encoding.startsWith(BASE64_ENCODING + " ")
+            && isAttributeList(encoding.substring(BASE64_ENCODING.length())));
+  }
+
+  static boolean isAttributeList(String text) {
+    return ATTRIBUTE_LIST.matcher(text).matches();
   }
 
   static boolean matchesName(String fieldName, String expectedName) {
@@ -119,7 +155,7 @@ public final class Cells {
     return quoteText(new String(isUtf8(bytes) ? bytes : encodeBase64(bytes), UTF_8));
   }
 
-  private static byte[] decodeCell(String fieldName, byte[] cell, boolean encoded, int limitBytes)
+  static byte[] decodeCell(String fieldName, byte[] cell, boolean encoded, int limitBytes)
       throws BadRowException {
     byte[] bytes = cell;
     if (encoded && hasBase64Prefix(cell)) {

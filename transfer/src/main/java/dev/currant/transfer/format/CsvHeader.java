@@ -86,7 +86,7 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     List<byte[]> cells = record.cells;
     return isExportHeader()
         && cells.size() == names.size()
-        && (cells.getLast().length == 0
+        && ((cells.getLast().length == 0 || Cells.isAttributeList(record.getText(cells.size() - 1)))
             ? cells.stream().noneMatch(Cells::hasBase64Prefix)
             : Cells.isBase64Encoding(record.getText(cells.size() - 1)));
   }

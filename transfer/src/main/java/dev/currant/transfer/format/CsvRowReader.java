@@ -3,6 +3,7 @@ package dev.currant.transfer.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.currant.protocol.KeyAttributes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -224,8 +225,9 @@ final class CsvRowReader implements RowReader {
         encodingIndex >= 0 && encodingIndex < cells.size() ? record.getText(encodingIndex) : "";
     if (record.isUnterminated()
         && header.isExportHeader()
-        && !header.isExportRow(record)
-        && Cells.BASE64_ENCODING.startsWith(encoding)) {
+        && (header.isExportRow(record)
+            ? encoding.length() > 0 && !encoding.strip().equalsIgnoreCase(Cells.BASE64_ENCODING)
+            : Cells.BASE64_ENCODING.startsWith(encoding))) {
       throw new BadRowException(
           "the input ends before the row's encoding, as after an interrupted export; if the row is complete, add a line ending");
     }
@@ -233,7 +235,10 @@ final class CsvRowReader implements RowReader {
     return Cells.createRow(
         cells.get(keyIndex),
         createValue(),
-        !hasKeyColumn || Cells.isBase64Encoding(encoding) ? encoding : "");
+        hasKeyColumn
+            ? Cells.formatEncoding(Cells.isBase64Encoding(encoding), KeyAttributes.NONE)
+            : encoding,
+        keysOnly);
   }
 
   private byte[] createValue() {

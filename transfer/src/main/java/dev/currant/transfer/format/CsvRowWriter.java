@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,26 +44,29 @@ final class CsvRowWriter implements RowWriter, ChangeWriter {
   }
 
   @Override
-  public void writeRow(byte[] key, byte[] value) {
-    startRecord(key, value).endRecord();
+  public void writeRow(Row row) {
+    startRecord(row.key(), row.value(), row.attributes()).endRecord();
   }
 
   @Override
-  public void writeChange(byte[] key, byte @Nullable [] value, long version) {
-    startRecord(key, value == null ? Cells.EMPTY_VALUE : value)
+  public void writeChange(
+      byte[] key, byte @Nullable [] value, long version, KeyAttributes attributes) {
+    startRecord(key, value == null ? Cells.EMPTY_VALUE : value, attributes)
         .writeField(Versions.formatVersion(version))
         .writeField(Boolean.toString(value == null))
         .endRecord();
   }
 
-  private CsvWriter.CsvWriterRecord startRecord(byte[] key, byte[] value) {
+  private CsvWriter.CsvWriterRecord startRecord(
+      byte[] key, byte[] storedValue, KeyAttributes attributes) {
+    byte[] value = attributes.isHash() ? HashText.formatHash(storedValue) : storedValue;
     boolean plainKey = key.length > 0 && isSafeText(key);
     boolean plainValue = isSafeText(value);
     return writer
         .writeRecord()
         .writeField(new String(plainKey ? key : Cells.encodeBase64(key), ISO_8859_1))
         .writeField(new String(plainValue ? value : Cells.encodeBase64(value), ISO_8859_1))
-        .writeField(plainKey && plainValue ? "" : Cells.BASE64_ENCODING);
+        .writeField(Cells.formatEncoding(!plainKey || !plainValue, attributes));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.currant.transfer.format;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -26,25 +28,31 @@ final class JsonLinesWriter implements RowWriter, ChangeWriter {
   }
 
   @Override
-  public void writeRow(byte[] key, byte[] value) throws IOException {
-    writeChange(key, value, Versions.NEVER_WRITTEN);
+  public void writeRow(Row row) throws IOException {
+    writeChange(row.key(), row.value(), Versions.NEVER_WRITTEN, row.attributes());
   }
 
   /** Leaves out a {@code version} of {@link Versions#NEVER_WRITTEN}. */
   @Override
-  public void writeChange(byte[] key, byte @Nullable [] value, long version) throws IOException {
+  public void writeChange(
+      byte[] key, byte @Nullable [] value, long version, KeyAttributes attributes)
+      throws IOException {
     boolean plainKey = key.length > 0 && Cells.isPlainText(key);
-    boolean plainValue = value == null || Cells.isPlainText(value);
+    boolean plainValue = value == null || attributes.isHash() || Cells.isPlainText(value);
     try {
       generator.writeStartObject();
       writeField(Cells.KEY_FIELD, plainKey ? key : Cells.encodeBase64(key));
       if (value == null) {
         generator.writeNullProperty(Cells.VALUE_FIELD);
+      } else if (attributes.isHash()) {
+        generator.writeName(Cells.VALUE_FIELD);
+        generator.writeRawValue(new String(HashText.formatHash(value), StandardCharsets.UTF_8));
       } else {
         writeField(Cells.VALUE_FIELD, plainValue ? value : Cells.encodeBase64(value));
       }
-      if (!plainKey || !plainValue) {
-        generator.writeStringProperty(Cells.ENCODING_FIELD, Cells.BASE64_ENCODING);
+      String encoding = Cells.formatEncoding(!plainKey || !plainValue, attributes);
+      if (!encoding.isEmpty()) {
+        generator.writeStringProperty(Cells.ENCODING_FIELD, encoding);
       }
       if (version != Versions.NEVER_WRITTEN) {
         generator.writeStringProperty(Cells.VERSION_FIELD, Versions.formatVersion(version));

@@ -63,7 +63,8 @@ final class JsonRowParser {
     return Cells.createRow(
         requireField(key, Cells.KEY_FIELD),
         options.keysOnly() ? Cells.EMPTY_VALUE : requireField(value, Cells.VALUE_FIELD),
-        encoding);
+        encoding,
+        options.keysOnly());
   }
 
   private Row parseKeyAndObject(JsonParser parser) throws BadRowException {
@@ -91,7 +92,8 @@ final class JsonRowParser {
     return Cells.createRow(
         requireField(key, options.getKeyFieldName()),
         options.keysOnly() ? Cells.EMPTY_VALUE : jsonBytes.toByteArray(),
-        encoded ? Cells.BASE64_ENCODING : "");
+        encoded ? Cells.BASE64_ENCODING : "",
+        options.keysOnly());
   }
 
   private void checkDeletedField(String name, JsonToken token) throws BadRowException {

@@ -10,6 +10,7 @@ import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.system.Blocking;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
@@ -125,17 +126,29 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   @Override
   public void writeRow(byte[] key, byte[] value) throws InterruptedException {
-    addRow(BulkRow.Kind.WRITE, key, value);
+    writeRow(key, value, KeyAttributes.NONE);
+  }
+
+  @Override
+  public void writeRow(byte[] key, byte[] value, KeyAttributes attributes)
+      throws InterruptedException {
+    addRow(BulkRow.Kind.WRITE, key, value, attributes);
   }
 
   @Override
   public void backfillRow(byte[] key, byte[] value) throws InterruptedException {
-    addRow(BulkRow.Kind.BACKFILL, key, value);
+    backfillRow(key, value, KeyAttributes.NONE);
+  }
+
+  @Override
+  public void backfillRow(byte[] key, byte[] value, KeyAttributes attributes)
+      throws InterruptedException {
+    addRow(BulkRow.Kind.BACKFILL, key, value, attributes);
   }
 
   @Override
   public void deleteRow(byte[] key) throws InterruptedException {
-    addRow(BulkRow.Kind.DELETE, key, new byte[0]);
+    addRow(BulkRow.Kind.DELETE, key, new byte[0], KeyAttributes.NONE);
   }
 
   @Override
@@ -146,11 +159,15 @@ public final class WindowedBulkWriter implements BulkWriter {
     maxReplacedVersion = version;
   }
 
-  private void addRow(BulkRow.Kind kind, byte[] key, byte[] value) throws InterruptedException {
+  private void addRow(BulkRow.Kind kind, byte[] key, byte[] value, KeyAttributes attributes)
+      throws InterruptedException {
     Blocking.checkBlockingAllowed();
     if (key == null || value == null) {
       throw new IllegalArgumentException(
           key == null ? "key must not be null" : "value must not be null; deleteRow removes a key");
+    }
+    if (attributes == null) {
+      throw new IllegalArgumentException("attributes must not be null");
     }
     if (listenerRunning && clientClosed.getAsBoolean()) {
       // A listener that repeats failed rows would otherwise never end.
@@ -178,6 +195,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     }
     BulkRow row = new BulkRow(kind, nextRowIndex++, keyHash, key, value);
     row.maxReplacedVersion = rowMaxReplacedVersion;
+    row.attributes = attributes;
     recentRows.add(row);
     unfinishedRowCount++;
     unfinishedBytes += row.getSizeBytes();

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One key in the {@link NearCache}. Thread-safe. */
 public final class CachedRow {
   /** This object, the array's header and padding, and its share of the table's slots. */
-  private static final int OVERHEAD_BYTES = 120;
+  private static final int OVERHEAD_BYTES = 128;
 
   private static final int MAX_USE_COUNT = 7;
 
@@ -23,6 +23,11 @@ public final class CachedRow {
   private final int keyLength;
   private final boolean hasValue;
   private final long version;
+
+  // Set before the row enters the cache.
+  private boolean isHash;
+  private boolean hasDeadline;
+  private long expiryNanos;
 
   /**
    * Null until the key is listed in a grant or the row is removed; from then on the row gets no new
@@ -56,6 +61,21 @@ public final class CachedRow {
   /** Returns null for a missing or deleted key. */
   public byte @Nullable [] copyValue() {
     return hasValue ? Arrays.copyOfRange(bytes, keyLength, bytes.length) : null;
+  }
+
+  /** {@code lifetimeNanos} counts from {@code startNanos}, or is {@link Long#MAX_VALUE}. */
+  void setAttributes(boolean holdsHash, long startNanos, long lifetimeNanos) {
+    isHash = holdsHash;
+    hasDeadline = lifetimeNanos != Long.MAX_VALUE;
+    expiryNanos = startNanos + lifetimeNanos;
+  }
+
+  public boolean isHash() {
+    return isHash;
+  }
+
+  boolean mayHaveExpired(long nowNanos) {
+    return hasDeadline && nowNanos - expiryNanos >= 0;
   }
 
   byte[] copyKey() {

@@ -38,7 +38,10 @@ public final class NearCache {
       Consumer<byte[]> refresher) {
     long sessionClock = tracker.getRequiredClock(floorClock);
     CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
-    if (row == null || !row.hasKey(key) || !row.tracker.equals(tracker)) {
+    if (row == null
+        || !row.hasKey(key)
+        || !row.tracker.equals(tracker)
+        || row.mayHaveExpired(nowNanos)) {
       return null;
     }
     row.countUse();

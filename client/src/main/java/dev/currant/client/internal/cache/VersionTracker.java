@@ -1,8 +1,10 @@
 package dev.currant.client.internal.cache;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.routing.VersionTable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class VersionTracker {
   /** Longer than a replica lags behind any token on the longest supported links. */
   private static final long GENERATION_NANOS = 250_000_000;
+
+  /** A token's clock is the node's at its last heartbeat. */
+  private static final long MAX_TOKEN_LAG_NANOS = 100_000_000;
+
+  private static final long CLOCK_RATE_ERROR_DIVISOR = 8;
 
   private final @Nullable NearCache cache;
 
@@ -89,6 +96,16 @@ public final class VersionTracker {
    */
   public void recordVersion(
       byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest leaseRequest) {
+    recordVersion(key, version, value, KeyAttributes.NONE, leaseRequest);
+  }
+
+  /** As the other overload, for a hash or a row with a deadline. */
+  public void recordVersion(
+      byte[] key,
+      long version,
+      byte @Nullable [] value,
+      KeyAttributes attributes,
+      @Nullable LeaseRequest leaseRequest) {
     long hash = LeaseGrant.hashKey(key);
     long recentVersion = newerVersions.raiseVersion(hash, version);
     if (cache == null || version < Math.max(recentVersion, olderVersions.getVersion(hash))) {
@@ -97,11 +114,25 @@ public final class VersionTracker {
     CachedRow cachedRow = cache.rows.getRow(hash);
     CachedRow newRow =
         leaseRequest == null ? null : leaseRequest.createRow(this, key, hash, value, version);
+    if (leaseRequest != null && newRow != null && !attributes.isEmpty()) {
+      newRow.setAttributes(
+          attributes.isHash(), leaseRequest.sentNanos, computeLifetimeNanos(attributes));
+    }
     if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
       cache.rows.putRow(newRow);
     } else if (cachedRow != null && cachedRow.getVersion() < version) {
       cache.rows.removeRow(hash);
     }
+  }
+
+  /** Returns for how long after the read's request the row certainly has not expired. */
+  private long computeLifetimeNanos(KeyAttributes attributes) {
+    if (!attributes.hasDeadline()) {
+      return Long.MAX_VALUE;
+    }
+    long remainingNanos =
+        TimeUnit.MILLISECONDS.toNanos(attributes.deadlineMillis()) - currentToken.getHighestClock();
+    return remainingNanos - remainingNanos / CLOCK_RATE_ERROR_DIVISOR - MAX_TOKEN_LAG_NANOS;
   }
 
   private void startGeneration(long nowNanos) {

@@ -14,6 +14,7 @@ import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A CMSET or CMDEL for rows of one shard with distinct keys. Its future never fails. */
@@ -56,6 +57,7 @@ public final class BulkRequest extends Request {
   @Override
   int getArgumentCount() {
     return (isConditional() ? 2 : 0)
+        + (hasAttributes() ? 2 : 0)
         + switch (rows.get(0).kind) {
           case WRITE -> 2 + 2 * rows.size();
           case BACKFILL -> 3 + 2 * rows.size();
@@ -74,6 +76,14 @@ public final class BulkRequest extends Request {
         writer.writeBulk(row.value);
       }
     }
+    if (hasAttributes()) {
+      writer.writeRaw(
+          RespEncoder.encodeArguments(
+              "ATTRIBUTES",
+              rows.stream()
+                  .map(row -> row.attributes.formatText())
+                  .collect(Collectors.joining(","))));
+    }
     if (kind == BulkRow.Kind.BACKFILL) {
       writer.writeRaw(BACKFILL);
     }
@@ -81,6 +91,10 @@ public final class BulkRequest extends Request {
       writer.writeRaw(MAXVERSION);
       writer.writeBulkNumber(rows.get(0).maxReplacedVersion);
     }
+  }
+
+  private boolean hasAttributes() {
+    return rows.stream().anyMatch(row -> !row.attributes.isEmpty());
   }
 
   private boolean isConditional() {

@@ -3,10 +3,11 @@ package dev.currant.client.internal.request;
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Versions;
 import org.jspecify.annotations.Nullable;
 
-/** One row of a bulk writer. An I/O thread uses only its key, value and group. */
+/** One row of a bulk writer. An I/O thread uses only its key, value, attributes and group. */
 public final class BulkRow {
   private static final byte[] RELEASED = new byte[0];
 
@@ -22,6 +23,7 @@ public final class BulkRow {
   public final long keyHash;
   public byte[] key;
   public byte[] value;
+  public KeyAttributes attributes = KeyAttributes.NONE;
 
   /** Equal for the rows of one request. Set before the first attempt. */
   public long maxReplacedVersion = Versions.MAX_VERSION;

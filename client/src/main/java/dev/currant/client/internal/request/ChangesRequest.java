@@ -4,10 +4,12 @@ import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
@@ -26,7 +28,13 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
       Owner owner, SessionTokens session, RequestOptions options, String cursor, int rowLimit) {
     super(owner, session, options, new byte[0], cursor.length());
     this.encodedCommand =
-        RespEncoder.encodeArguments("CHANGES", cursor, "COUNT", Integer.toString(rowLimit));
+        RespEncoder.encodeArguments(
+            "CHANGES",
+            cursor,
+            "COUNT",
+            Integer.toString(rowLimit),
+            "MAXVALUE",
+            Integer.toString(Limits.MAX_VALUE_BYTES));
     // Each change of replica repeats rows.
     this.hedgeDecided = true;
   }
@@ -38,7 +46,7 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
 
   @Override
   int getArgumentCount() {
-    return 4;
+    return 6;
   }
 
   @Override
@@ -64,7 +72,7 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
     List<Change> changes = new ArrayList<>();
     for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
       reader.expectArray(3);
-      changes.add(new Change(reader.readBytes(), reader.readValue(), reader.readVersion()));
+      changes.add(ReplyElements.readRow(reader, /* hasVersion= */ true));
     }
     reader.readTokenWith(getShardToken()::mergeText);
     result = new ChangePage(changes, nextCursor, caughtUp);

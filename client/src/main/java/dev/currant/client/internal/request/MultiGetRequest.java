@@ -177,7 +177,7 @@ public final class MultiGetRequest extends Request {
         reader.expectArray(4);
         hasNewResult |= batch.outcomes[keyIndexes[index]] == null;
       }
-      items[index] = error == null ? ReplyElements.readItem(reader) : error;
+      items[index] = error == null ? readAnswer(reader) : error;
     }
     LeaseRequest precedingRequest = hasNewResult ? readTrackedToken(reader) : null;
     CurrantException refusal = null;

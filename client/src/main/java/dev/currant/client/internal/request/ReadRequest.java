@@ -4,7 +4,6 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
@@ -68,7 +67,7 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   @Override
   public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
     reader.expectArray(5);
-    ReadResult answer = ReplyElements.readItem(reader);
+    ReadResult answer = readAnswer(reader);
     if (!reachesMinimumVersion(0, answer)) {
       return OLDER_VERSION_ERROR;
     }

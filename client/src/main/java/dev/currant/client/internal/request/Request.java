@@ -5,16 +5,19 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.session.ShardToken;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.routing.RoutedRequest;
 import dev.currant.protocol.routing.Times;
 import java.net.ProtocolException;
+import java.util.IdentityHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +95,9 @@ public abstract class Request extends RoutedRequest<Request> {
   public int replyingRegionIndex;
 
   public @Nullable CurrantException lastError;
+
+  /** The answers that came with a type or a deadline. */
+  private @Nullable IdentityHashMap<ReadResult, KeyAttributes> attributesByAnswer;
 
   Request(Owner owner, SessionTokens session, RequestOptions options, int payloadBytes) {
     this.owner = owner;
@@ -232,13 +238,46 @@ public abstract class Request extends RoutedRequest<Request> {
     return cacheable && replyingBit == leaseAttemptBit ? leaseRequest : null;
   }
 
-  /** The near cache holds only strings. */
+  /**
+   * Reads an answer. On a connection with leases, its value may be {@code [value, isHash,
+   * deadline]}.
+   */
+  final ReadResult readAnswer(RespReader reader) throws ProtocolException {
+    if (reader.peekType() != '*') {
+      return ReplyElements.readItem(reader);
+    }
+    int elementCount = reader.readArrayLength();
+    if (elementCount != 3) {
+      return ReplyElements.readMetadata(
+          reader, ReplyElements.readHash(reader, elementCount), /* isHash= */ true);
+    }
+    byte[] value = reader.readBytes();
+    KeyAttributes.Type type =
+        reader.readInteger() == 0 ? KeyAttributes.Type.STRING : KeyAttributes.Type.HASH;
+    KeyAttributes attributes =
+        new KeyAttributes(type, reader.readInteger(), KeyAttributes.NO_SEQUENCE);
+    ReadResult answer = ReplyElements.readMetadata(reader, value, attributes.isHash());
+    if (attributesByAnswer == null) {
+      attributesByAnswer = new IdentityHashMap<>(1);
+    }
+    attributesByAnswer.put(answer, attributes);
+    return answer;
+  }
+
   final void recordAnswer(byte[] key, ReadResult answer, @Nullable LeaseRequest precedingRequest) {
-    recordVersion(
-        key,
-        answer.getVersion(),
-        answer.getStoredValue(),
-        answer.isHash() ? null : precedingRequest);
+    VersionTracker tracker = getShard().tracker;
+    if (tracker != null) {
+      KeyAttributes attributes =
+          attributesByAnswer == null
+              ? KeyAttributes.NONE
+              : attributesByAnswer.getOrDefault(answer, KeyAttributes.NONE);
+      tracker.recordVersion(
+          key,
+          answer.getVersion(),
+          answer.getStoredValue(),
+          attributes,
+          answer.isHash() == attributes.isHash() ? precedingRequest : null);
+    }
   }
 
   final void recordVersion(

@@ -1,6 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.routing.Times;
 
@@ -9,8 +10,16 @@ public final class RequestEncoder {
   /** Above every tag of an {@code InFlightTable}. */
   public static final long LEASE_TAG = 1L << Integer.SIZE;
 
+  /** MAXVALUE, which every release accepts, asks for the deadlines of the rows that follow. */
   private static final byte[] LEASE =
-      RespEncoder.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE", "LOCAL");
+      RespEncoder.encodeArguments(
+          "TAG",
+          Long.toString(LEASE_TAG),
+          "LEASE",
+          "LOCAL",
+          "MAXVALUE",
+          Integer.toString(Limits.MAX_VALUE_BYTES));
+
   private static final byte[] TAG = RespEncoder.encodeArguments("TAG");
   private static final byte[] LOCAL = RespEncoder.encodeArguments("LOCAL");
   private static final byte[] CLOCK = RespEncoder.encodeArguments("CLOCK");
@@ -40,7 +49,7 @@ public final class RequestEncoder {
   }
 
   public void encodeLeaseRequest() {
-    writer.writeArrayHeader(6);
+    writer.writeArrayHeader(8);
     writer.writeRaw(LEASE);
     writer.writeRaw(encodedClock);
   }

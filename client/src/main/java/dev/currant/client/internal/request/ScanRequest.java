@@ -1,9 +1,13 @@
 package dev.currant.client.internal.request;
 
+import dev.currant.client.Change;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
@@ -11,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A CSCAN with values. */
+/** A CSCAN with values. MAXVALUE, which every release accepts, also asks for attributes. */
 public final class ScanRequest extends SingleKeyRequest<ScanPage> {
   private static final byte[] CSCAN = RespEncoder.encodeArguments("CSCAN");
   private static final byte[] WITH_VALUES_COUNT =
-      RespEncoder.encodeArguments("WITHVALUES", "COUNT");
+      RespEncoder.encodeArguments(
+          "WITHVALUES", "MAXVALUE", Integer.toString(Limits.MAX_VALUE_BYTES), "COUNT");
 
   private final long cursor;
   private final int rowLimit;
@@ -34,7 +39,7 @@ public final class ScanRequest extends SingleKeyRequest<ScanPage> {
 
   @Override
   int getArgumentCount() {
-    return 5;
+    return 7;
   }
 
   @Override
@@ -52,12 +57,20 @@ public final class ScanRequest extends SingleKeyRequest<ScanPage> {
     int elementCount = reader.readArrayLength();
     List<byte[]> keys = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
+    List<KeyAttributes> attributes = new ArrayList<>();
+    List<Change> deletedKeys = new ArrayList<>();
     for (int index = 0; index < elementCount; index += 2) {
-      keys.add(reader.readBytes());
-      values.add(reader.readBytes());
+      Change row = ReplyElements.readRow(reader, /* hasVersion= */ false);
+      if (row.value() == null) {
+        deletedKeys.add(row);
+      } else {
+        keys.add(row.key());
+        values.add(row.value());
+        attributes.add(row.attributes());
+      }
     }
     reader.readTokenWith(getShardToken()::mergeText);
-    result = new ScanPage(keys, values, nextCursor);
+    result = new ScanPage(keys, values, nextCursor, attributes, deletedKeys);
     return null;
   }
 }

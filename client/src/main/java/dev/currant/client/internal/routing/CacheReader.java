@@ -64,7 +64,7 @@ public final class CacheReader {
         cache.findRow(key, tracker, session.getFloorClock(shard), nowNanos, wallMillis, refresher);
     return row == null
         ? null
-        : new ReadResult(row.copyValue(), row.getVersion(), 1, ReadPath.LEASE);
+        : new ReadResult(row.copyValue(), row.isHash(), row.getVersion(), 1, ReadPath.LEASE);
   }
 
   /** As {@link #findResult}, for a miss that was counted. */

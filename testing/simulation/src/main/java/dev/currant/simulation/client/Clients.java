@@ -124,7 +124,11 @@ public final class Clients {
     } else {
       long delayNanos = shard.getNetwork().drawDelayNanos(first.regionIndex, first.nodeIndex);
       calls.forEach(
-          call -> connection.sendRequest(context.events(), delayNanos, new BoundedRequest(call)));
+          call ->
+              connection.sendRequest(
+                  context.events(),
+                  delayNanos,
+                  hasExpiringKey(call) ? call : new BoundedRequest(call)));
     }
   }
 

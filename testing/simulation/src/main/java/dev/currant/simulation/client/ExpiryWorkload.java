@@ -72,7 +72,11 @@ public final class ExpiryWorkload {
     }
   }
 
+  /** The server, which these clients bypass, refuses a TTL until an upgrade is finalized. */
   private void sendWrite(int keyIndex) {
+    if (scenario.finalizationNanos != Long.MAX_VALUE) {
+      return;
+    }
     Call call = new Call(clients, true, keyIndex, drawRegionIndex());
     long ttlMillis =
         context.drawBoolean(0.01)

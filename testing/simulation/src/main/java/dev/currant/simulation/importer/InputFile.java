@@ -2,6 +2,7 @@ package dev.currant.simulation.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -145,7 +146,8 @@ final class InputFile {
       writer.writeChange(
           keySpace.getKey(row.keyIndex),
           tryExpectRow(row) ? null : row.value.getBytes(ISO_8859_1),
-          Versions.FIRST_LIVE_VERSION);
+          Versions.FIRST_LIVE_VERSION,
+          KeyAttributes.NONE);
     }
     writer.finishFile();
   }

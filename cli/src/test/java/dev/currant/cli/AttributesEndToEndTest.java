@@ -1,0 +1,170 @@
+package dev.currant.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.Change;
+import dev.currant.client.ChangePage;
+import dev.currant.client.ClientConfig;
+import dev.currant.client.CurrantClient;
+import dev.currant.client.Expiry;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.ScanPage;
+import dev.currant.client.Update;
+import dev.currant.cluster.process.Polling;
+import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.ReadPath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Types, deadlines and sequence numbers in scans, the changes feed, files and the near cache. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class AttributesEndToEndTest {
+  private static final RequestOptions OPTIONS =
+      RequestOptions.DEFAULT.withConfidence(1).withDeadline(Duration.ofSeconds(60));
+  private static final long DEADLINE_MILLIS = 4_000_000_000_000L;
+  private static final Expiry DISTANT_EXPIRY =
+      Expiry.createAbsolute(Instant.ofEpochMilli(DEADLINE_MILLIS));
+  private static final byte[] VALUE = {'v'};
+
+  @AutoClose private TestCluster cluster;
+  private CurrantClient client;
+  private Path directory;
+  private String changeCursor;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    cluster = new TestCluster(directory.resolve("cluster"));
+    cluster.startCluster("--rtt-ms", "12", "--set", "warm_up=false").assertSuccess();
+    client = cluster.connectClient("a");
+  }
+
+  @AfterAll
+  void closeClient() {
+    client.close();
+  }
+
+  @BeforeEach
+  void writeRows() {
+    deleteRows();
+    changeCursor = client.fetchChangeCursor(OPTIONS);
+    client.set("plain", "v", OPTIONS);
+    client.update("offer", Update.setWithSequence(3, VALUE, DISTANT_EXPIRY), OPTIONS);
+    client.update(
+        "hash",
+        Update.setBinaryFields(Map.of("größe", VALUE, "binary", new byte[] {0, -1})),
+        OPTIONS);
+    client.update("hash", Update.setExpiry(DISTANT_EXPIRY), OPTIONS);
+    client.update("deleted", Update.deleteWithSequence(7), OPTIONS);
+  }
+
+  @Test
+  void scanAndChangesReportAttributes() {
+    Map<String, String> rows = scanRows();
+    assertThat(rows)
+        .hasSize(4)
+        .containsEntry("plain", " [118]")
+        .containsEntry("offer", "deadline=4000000000000 sequence=3 [118]")
+        .containsEntry("deleted", "deleted sequence=7 null");
+    assertThat(rows.get("hash")).startsWith("hash deadline=4000000000000 [");
+
+    Map<String, String> changes = new HashMap<>();
+    ChangePage page;
+    do {
+      page = client.readChangesAsync(changeCursor, 100, OPTIONS).join();
+      page.changes().forEach(change -> addRow(changes, change));
+      changeCursor = page.nextCursor();
+    } while (!page.caughtUp());
+    assertThat(changes).containsAllEntriesOf(rows);
+  }
+
+  @Test
+  void restoreKeepsAttributesAndLeavesOutExpiredKeys() throws IOException {
+    Expiry soon = Expiry.createRelative(Duration.ofSeconds(2));
+    client.update("ends", Update.setWithSequence(9, VALUE, soon), OPTIONS);
+    client.set("ends too", "v", soon);
+    Path file = directory.resolve("backup");
+    CommandResult.runCommand("backup", file, "--address", cluster.getAddress("a")).assertSuccess();
+    Polling.waitUntil(
+        () -> client.get("ends too", OPTIONS).getValue() == null, TestCluster.TIMEOUT);
+    Map<String, String> expected = scanRows();
+    assertThat(expected)
+        .containsEntry("ends", "deleted sequence=9 null")
+        .doesNotContainKey("ends too");
+
+    deleteRows();
+    loadFile("restore", file);
+    assertThat(scanRows()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows.csv", "rows.jsonl"})
+  void importKeepsTheAttributesOfAnExport(String fileName) throws IOException {
+    Map<String, String> expected = scanRows();
+    expected.remove("deleted");
+    Path file = directory.resolve(fileName);
+    CommandResult.runCommand("export", file, "--address", cluster.getAddress("a")).assertSuccess();
+    assertThat(Files.readString(file)).contains("größe", "base64:AP8=");
+
+    deleteRows();
+    loadFile("import", file);
+    assertThat(scanRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void nearCacheHoldsAHashWithADeadline() throws IOException {
+    try (CurrantClient cached =
+        CurrantClient.connect(
+            ClientConfig.createBuilder()
+                .addSeed(cluster.getAddress("a"))
+                .setNearCacheBytes(1 << 20)
+                .build())) {
+      Polling.waitUntil(() -> cached.get("hash").getPath() == ReadPath.LEASE, TestCluster.TIMEOUT);
+      assertThat(cached.getStatistics().nearCacheHitCount()).isPositive();
+      assertThat(cached.get("hash").getFields()).containsEntry("größe", "v");
+    }
+  }
+
+  private void loadFile(String command, Path file) throws IOException {
+    CommandResult.runCommand(
+            command, file, "--address", cluster.getAddress("b"), "--checkpoint-dir", directory)
+        .assertSuccess();
+  }
+
+  private void deleteRows() {
+    scanRows().keySet().forEach(key -> client.delete(key, OPTIONS));
+  }
+
+  private Map<String, String> scanRows() {
+    ScanPage page = client.scanAsync(0, 1000, OPTIONS).join();
+    Map<String, String> rows = new HashMap<>();
+    for (int index = 0; index < page.keys().size(); index++) {
+      KeyAttributes attributes = page.attributes().get(index);
+      addRow(rows, new Change(page.keys().get(index), page.values().get(index), 0, attributes));
+    }
+    page.deletedKeys().forEach(deleted -> addRow(rows, deleted));
+    return rows;
+  }
+
+  private static void addRow(Map<String, String> rows, Change row) {
+    rows.put(
+        new String(row.key(), ISO_8859_1),
+        row.attributes().formatText() + " " + Arrays.toString(row.value()));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.currant.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.spi.DeadlinePage;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.KeyDeadline;
+import dev.currant.core.spi.RowAttributes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeadlineIndexTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  @TempDir private Path directory;
+  private RowDatabase database;
+  private int removedCount;
+
+  @BeforeEach
+  void openDatabase() throws IOException {
+    database = RowDatabase.openDatabase(directory, false, _ -> {});
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    database.close();
+  }
+
+  @Test
+  void listsEveryDeadlineByItsTimeAlsoAfterARestart() throws IOException {
+    RowBuffer rows = new RowBuffer();
+    for (int index = 1; index <= 1000; index++) {
+      rows.addRow(createRow(index, START_MILLIS, START_MILLIS + 1000L * index), index);
+    }
+    new RowWriter(database).writeRows(rows, /* asFile= */ true);
+    for (int seconds : List.of(0, 30, 61, 400, 1000)) {
+      assertThat(listDeadlines(START_MILLIS + 1000L * seconds)).hasSize(seconds);
+      database.flushMemtables();
+      closeDatabase();
+      openDatabase();
+    }
+  }
+
+  @Test
+  void writesOfOneKeyWithALongTtlShareEntries() throws IOException {
+    for (long stampMillis = START_MILLIS; stampMillis < START_MILLIS + 200; stampMillis++) {
+      writeRow(createRow(1, stampMillis, stampMillis + DAY_MILLIS));
+    }
+    assertThat(listDeadlines(START_MILLIS + 2 * DAY_MILLIS))
+        .containsExactly(START_MILLIS + 199 + DAY_MILLIS);
+    assertThat(removedCount).isBetween(1, 2);
+  }
+
+  @Test
+  void entryOfAReplacedRowIsRemovedAndALaterPastDeadlineIsFound() throws IOException {
+    writeRow(createRow(1, START_MILLIS, START_MILLIS + 10));
+    writeRow(createRow(1, START_MILLIS + 1, RowAttributes.NO_DEADLINE));
+    assertThat(listDeadlines(START_MILLIS + 10)).isEmpty();
+    assertThat(listDeadlines(START_MILLIS + 10)).isEmpty();
+    assertThat(removedCount).isOne();
+    assertThat(database.getDeadlineIndex().getLowestMillis()).isEqualTo(Long.MAX_VALUE);
+
+    writeRow(createRow(2, START_MILLIS, 1));
+    assertThat(listDeadlines(START_MILLIS)).containsExactly(1L);
+  }
+
+  private static Entry createRow(int keyIndex, long stampMillis, long deadlineMillis) {
+    return new Entry(
+        ByteBuffer.allocate(Integer.BYTES).putInt(keyIndex).array(),
+        new byte[1],
+        TimeUnit.MILLISECONDS.toNanos(stampMillis),
+        RowAttributes.NONE.withDeadline(deadlineMillis));
+  }
+
+  private void writeRow(Entry row) throws IOException {
+    RowBuffer rows = new RowBuffer();
+    rows.addRow(row, 0);
+    new RowWriter(database).writeRows(rows, /* asFile= */ false);
+  }
+
+  private List<Long> listDeadlines(long throughMillis) throws IOException {
+    TreeSet<KeyDeadline> deadlines = new TreeSet<>();
+    DeadlinePage page = new DeadlinePage(List.of(), new byte[0], false, 0);
+    while (!page.isLast()) {
+      page = database.getDeadlineIndex().readPage(page.nextCursor(), throughMillis);
+      deadlines.addAll(page.deadlines());
+      removedCount += page.removedCount();
+    }
+    return deadlines.stream().map(KeyDeadline::deadlineMillis).toList();
+  }
+}
