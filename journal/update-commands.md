@@ -27,6 +27,27 @@ A session promises call order for its writes of a key. A request id names one gr
 
 Valkey's commands take no options, and a trailing option would be ambiguous after `HSET`. `CUPDATE count command...` wraps them, so that one parser serves both kinds of client.
 
+## Retries
+
+`ShardRouter` repeats an update once, for both the Java client and a forwarding node, after the first attempt has expired. Its `AFTER` is 250 ms in the past, so that no voter refuses it and the chain of receipts is short.
+The sender ignores a late reply to the first attempt, and reports any refusal of the second as `UNKNOWN`.
+
+Every eighth seed sends updates through the real servers and clients. Of 45 such seeds, 36 caught an update that overlaps an earlier write, 14 a repetition without `FIRSTAFTER`, and 3 a refusal of a repetition that was reported as definite.
+The first four failures without a planted bug were the workload's own: its pipelines waited forever for a machine that had lost power.
+
+## Measurements
+
+All nodes, the link emulator and the client shared three cores, with round trips of 12, 70 and 62 ms. Each row is one run, except the first.
+
+| Run | Result |
+|---|---|
+| 60,000 `CINCRBY` on one connection, three times at each of four nodes | 12,100 to 13,400/s in `a`, and 10,800 to 11,700/s in `c`, whether local or forwarded |
+| `scenarios/checkout.yaml`, Java client | p50 of 186, 177 and 211 ms in `a`, `b` and `c`, and no stock violation. The read p99 of 14 ms missed its limit, for all keys alike. 27% of the warm-up's requests failed, and none after it. |
+| The same sale with four node faults and a cut | No stock violation. 96.5% of requests succeeded while a quorum existed, against a limit of 99%. A restart took 12 to 20 s on these cores. |
+| 1,500 updates/s with three pauses and two kills | No error and no `UNKNOWN` in 88,620 updates. In one region whose own node was healthy, the key's read p99 was 33 ms; the cause is not known. |
+
+A pipeline of 2,000 `GETEX` of a 1 MB value lost its connection in one of two runs, because all replies are encoded at once. Holding them back would keep their values in memory without a charge, so the limit on unread replies still applies.
+
 ## Reads
 
 A cached string still goes from the cache straight into the reply, after two more tests of the row's flags. A forwarding node needs the type and the deadline too.

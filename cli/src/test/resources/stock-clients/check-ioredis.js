@@ -13,7 +13,8 @@ async function checkClient(mode, port) {
   const [first, second] = [`{ioredis:${mode}}:1`, `{ioredis:${mode}}:2`];
   const replies = await client.pipeline().set(first, "1").mget(first, second).del(first).exec();
   assert.deepEqual(replies, [[null, "OK"], [null, ["1", null]], [null, 1]]);
-  await assert.rejects(client.incr(first), /^ReplyError: ERR /);
+  assert.equal(await client.incr(first), 1);
+  await assert.rejects(client.lpop(first), /^ReplyError: ERR /);
   console.log(`${mode === "cluster" ? client.nodes("master").length : 1} nodes`);
   await client.quit();
 }

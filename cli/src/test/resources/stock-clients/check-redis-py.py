@@ -30,6 +30,7 @@ if mode == "standalone":
     checks.assertEqual(client.get(keys[0]), keys[0])
 checks.assertEqual(client.delete(keys[0]), 1)
 checks.assertIsNone(client.get(keys[0]))
+checks.assertEqual(client.incr(keys[0]), 1)
 # A cluster client itself refuses a command that COMMAND does not list.
-checks.assertRaises(redis.RedisError, client.incr, keys[0])
+checks.assertRaises(redis.RedisError, client.lpop, keys[0])
 print(len(client.get_primaries()) if mode == "cluster" else 1, "nodes")

@@ -131,7 +131,8 @@ class StockClientsEndToEndTest {
       assertThat(jedis.mget(key, "{" + key + "}:missing")).containsExactly(key, null);
       assertThat(jedis.del(key)).isEqualTo(1);
       assertThat(jedis.exists(key)).isFalse();
-      assertThatThrownBy(() -> jedis.incr(key)).isInstanceOf(JedisDataException.class);
+      assertThat(jedis.incr(key)).isOne();
+      assertThatThrownBy(() -> jedis.lpop(key)).isInstanceOf(JedisDataException.class);
     }
   }
 
@@ -253,7 +254,8 @@ class StockClientsEndToEndTest {
     assertThat(item).hasSize(5).startsWith(key);
     assertThat(commands.del(key)).isEqualTo(1);
     assertThat(commands.get(key)).isNull();
-    assertThatThrownBy(() -> commands.incr(key)).isInstanceOf(RedisCommandExecutionException.class);
+    assertThat(commands.incr(key)).isOne();
+    assertThatThrownBy(() -> commands.lpop(key)).isInstanceOf(RedisCommandExecutionException.class);
   }
 
   private String runNode(Path script, Object firstArgument, Object secondArgument)
