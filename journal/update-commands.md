@@ -43,7 +43,8 @@ All nodes, the link emulator and the client shared three cores, with round trips
 |---|---|
 | 60,000 `CINCRBY` on one connection, three times at each of four nodes | 12,100 to 13,400/s in `a`, and 10,800 to 11,700/s in `c`, whether local or forwarded |
 | `scenarios/checkout.yaml`, Java client | p50 of 186, 177 and 211 ms in `a`, `b` and `c`, and no stock violation. The read p99 of 14 ms missed its limit, for all keys alike. 27% of the warm-up's requests failed, and none after it. |
-| The same sale with four node faults and a cut | No stock violation. 96.5% of requests succeeded while a quorum existed, against a limit of 99%. A restart took 12 to 20 s on these cores. |
+| That sale with `--client shared`, 16 write connections a region, 5,000 reads/s and no other traffic, beside a test run | Exactly 700,000 of 700,000 units sold. **The p50 of 272, 260 and 309 ms misses 220**, since each group waits for the previous one. Read p99 was 7.7 ms, and 47 ms in the worst window. |
+| The Java client's sale with four node faults and a cut | No stock violation. 96.5% of requests succeeded while a quorum existed, against a limit of 99%. A restart took 12 to 20 s on these cores. |
 | 1,500 updates/s with three pauses and two kills | No error and no `UNKNOWN` in 88,620 updates. In one region whose own node was healthy, the key's read p99 was 33 ms; the cause is not known. |
 
 A pipeline of 2,000 `GETEX` of a 1 MB value lost its connection in one of two runs, because all replies are encoded at once. Holding them back would keep their values in memory without a charge, so the limit on unread replies still applies.

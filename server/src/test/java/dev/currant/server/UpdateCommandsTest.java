@@ -167,6 +167,45 @@ final class UpdateCommandsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writeBehindAnUpdateKeepsItsAttributes(int shard) throws IOException {
+    String key = cluster.findKey("attributes", shard);
+    client.sendText(
+        TestClient.encodeCommand("INCR", key)
+            + TestClient.encodeCommand(
+                "CSET", key, "v", "ATTRIBUTES", "deadline=9000000000000 sequence=9"));
+    client.readReplies(2);
+
+    assertThat((Long) client.runCommand("TTL", key)).isPositive();
+    assertThat(client.getText("CSET", key, "old", "SEQUENCE", "3")).startsWith("-CONFLICT");
+  }
+
+  @Test
+  void infoCountsExpiredKeys() throws Exception {
+    client.runCommand("SET", cluster.findKey("expiring", 0), "v", "PX", "1");
+
+    TestCluster.waitUntil(
+        "a voter has counted the expiry",
+        () -> {
+          for (String nodeId : List.of("a0", "b0", "c0")) {
+            try (TestClient voter = cluster.connectTo(nodeId)) {
+              List<String> lines =
+                  voter
+                      .getText("INFO")
+                      .lines()
+                      .filter(line -> line.startsWith("expired_keys:"))
+                      .toList();
+              assertThat(lines).hasSize(1);
+              if (!lines.contains("expired_keys:0")) {
+                return true;
+              }
+            }
+          }
+          return false;
+        });
+  }
+
   @Test
   void conditionAfterCommonOptionsAppliesToEveryTaggedCommandOfAPipeline() throws IOException {
     client.sendText("TAG 1 CINCRBY empty -1 DEADLINE 9000 MIN 0\r\n".repeat(3));

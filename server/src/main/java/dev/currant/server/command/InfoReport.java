@@ -127,7 +127,6 @@ public final class InfoReport {
     fields.put("total_connections_received", resources.lastConnectionId.get());
     fields.put("rejected_connections", resources.rejectedConnectionCount.sum());
     // Keys neither expire nor are evicted.
-    fields.put("expired_keys", 0);
     fields.put("evicted_keys", 0);
   }
 

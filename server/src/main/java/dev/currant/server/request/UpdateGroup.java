@@ -46,6 +46,7 @@ public final class UpdateGroup {
   boolean tryAddMember(Operation next) {
     if (!next.write
         || next.precondition != null
+        || !next.attributes.isEmpty()
         || next.request.hasBeforeClock() != first.request.hasBeforeClock()
         || !hasCompatibleSettings(next.request.settings)) {
       return false;
