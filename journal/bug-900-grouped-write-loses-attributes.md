@@ -1,8 +1,9 @@
-# Bug 900: a write behind an update loses its attributes
+# Bug 900: a grouped write loses its attributes
 
-A pipeline sends `CINCRBY key 1`, and then `CSET key new ATTRIBUTES "deadline=... sequence=9"`. Both are acknowledged, but `TTL` returns -1, and a write with `SEQUENCE 3` applies.
-If the client waits for the first reply, the TTL is 599 and that write gets `CONFLICT`.
+A tester (a model) pipelined `INCR key` and `CSET key value ATTRIBUTES "deadline=... sequence=9"`. The write was acknowledged, but stored without its deadline and its sequence number.
 
-The `CSET` joins the update's group, and `UpdateGroup.convertToUpdates` ignores `Operation.attributes`. By the code, a hash would also lose its type.
+`UpdateGroup` turns a plain write behind an update into `Update.Replace`, and copied only the value and the option `EX`. `ATTRIBUTES` was added later, in a field that the conversion did not know.
+`Update.Replace` cannot hold a hash or an unconditional sequence number, so such a write now ends the group and runs by itself.
+`UpdateCommandsTest.writeBehindAnUpdateKeepsItsAttributes` fails without that.
 
-The script is [grouped_write_loses_attributes.py](../testing/reproductions/grouped_write_loses_attributes.py).
+[grouped_write_loses_attributes.py](../testing/reproductions/grouped_write_loses_attributes.py) checks this on real processes.
