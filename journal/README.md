@@ -73,6 +73,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Latency spikes on a half-idle node](latency-spikes.md)
 - [Resident memory](resident-memory.md)
 - [The row cache](row-cache.md)
+- [Compressing cached values](cache-compression.md)
 - [Writing rows to RocksDB](row-store.md)
 - [Faults and the flash sale on separate machines](separate-machines.md)
 - [The main job on separate machines](scale.md)
