@@ -53,7 +53,7 @@ So decoding takes 2.1 to 2.6 ns per code, against about 1 in C++ on another proc
 | 14 rounds in place of 8; twice the samples | At most 4% smaller |
 | Decode eight codes per step into a scratch buffer, and copy | Offers 114 ns against 75, and text 238 against 266. No gain in a node. |
 | Forbid inlining of the decoder | No change |
-| Prefetch only up to the record's size, not five lines | No gain for offers, and about 13 ns worse for random values, within the noise. It is in the figures above. |
+| Prefetch only up to the record's size, not five lines | No gain for offers, and about 13 ns worse for random values, within the noise. It is in dae2db3a and the figures above, and was then removed. |
 
 Three planted bugs each failed a test: no new epoch at an id's reuse, no re-encoding, and no restoring of the bytes after a decoded value.
 

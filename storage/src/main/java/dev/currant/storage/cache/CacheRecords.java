@@ -66,10 +66,6 @@ final class CacheRecords {
     return (HEADER_BYTES + entry.getKey().length + rowHeaderBytes + value.getSizeBytes() + 7) & ~7;
   }
 
-  static int getSize(MemorySegment memory, long record) {
-    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) >>> SLOT_BITS << 3;
-  }
-
   int getTableId(long record) {
     return CachedValue.getTableId(
         memory.get(JAVA_INT, record + LENGTHS_OFFSET) >>> KEY_LENGTH_BITS);
@@ -97,7 +93,7 @@ final class CacheRecords {
   }
 
   int getSize(long record) {
-    return getSize(memory, record);
+    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) >>> SLOT_BITS << 3;
   }
 
   int getSlot(long record) {

@@ -13,7 +13,7 @@ public final class RowPrefetcher implements KeyPrefetcher {
   /** More keys than this start a prefetch by themselves. */
   public static final int BATCH_KEY_COUNT = 64;
 
-  private static final int LINE_BYTES = 64;
+  private static final long LINE_BYTES = 64;
 
   /** A constant segment needs no checks, so more loads fit in the processor's reorder buffer. */
   private static final MemorySegment PROCESS_MEMORY =
@@ -64,12 +64,11 @@ public final class RowPrefetcher implements KeyPrefetcher {
     long sum = 0;
     for (int index = 0; index < keyCount; index++) {
       long record = addresses[index];
-      int lastOffset = Math.max(0, CacheRecords.getSize(PROCESS_MEMORY, record) - 1);
       sum +=
-          PROCESS_MEMORY.get(JAVA_BYTE, record + Math.min(LINE_BYTES, lastOffset))
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + Math.min(2 * LINE_BYTES, lastOffset))
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + Math.min(3 * LINE_BYTES, lastOffset))
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + Math.min(4 * LINE_BYTES, lastOffset));
+          PROCESS_MEMORY.get(JAVA_BYTE, record + LINE_BYTES)
+              + PROCESS_MEMORY.get(JAVA_BYTE, record + 2 * LINE_BYTES)
+              + PROCESS_MEMORY.get(JAVA_BYTE, record + 3 * LINE_BYTES)
+              + PROCESS_MEMORY.get(JAVA_BYTE, record + 4 * LINE_BYTES);
     }
     loadedSum += sum;
   }
