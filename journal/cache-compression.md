@@ -56,6 +56,7 @@ So decoding takes 2.1 to 2.6 ns per code, against about 1 in C++ on another proc
 | Prefetch only up to the record's size, not five lines | No gain for offers, and about 13 ns worse for random values, within the noise. It is in dae2db3a and the figures above, and was then removed. |
 
 Three planted bugs each failed a test: no new epoch at an id's reuse, no re-encoding, and no restoring of the bytes after a decoded value.
+One `bench` run with 100,000 JSON offers, a cache of 8 MiB and a killed node checked 523,216 reads without a violation.
 
 ## Encoding once, at the coordinator: not built
 
