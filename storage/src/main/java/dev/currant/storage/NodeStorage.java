@@ -91,6 +91,7 @@ public final class NodeStorage implements AutoCloseable {
                   database,
                   options.cacheBytes(),
                   options.hugePages(),
+                  options.cacheCompression(),
                   threads,
                   state -> markForDiscard(directory, state, failures)));
       resources.push(() -> stopThreads(threads, database));

@@ -15,6 +15,7 @@ import java.nio.file.Path;
  * @param logRetentionBytes the most log to keep
  * @param logRetentionNanos for how long the log is kept within that size, for readers of changes
  * @param hugePages whether to ask the kernel for transparent huge pages for the row cache
+ * @param cacheCompression whether the row cache compresses values
  * @param directIo whether the row files bypass the page cache
  * @param repairRowsPerSecond the pace of the comparison with peers; 0 turns it off
  */
@@ -25,6 +26,7 @@ public record StorageOptions(
     long logRetentionBytes,
     long logRetentionNanos,
     boolean hugePages,
+    boolean cacheCompression,
     boolean directIo,
     int repairRowsPerSecond) {
   public static final long DEFAULT_LOG_RETENTION_BYTES = 16L << 30;

@@ -84,10 +84,13 @@ class DataDirectoryTest extends SingleNodeFixture {
   void namesInvalidOptions() {
     Path data = node.dataDirectory;
     assertThatThrownBy(
-            () -> new StorageOptions(data, data.resolve("m"), 1 << 20, 1 << 20, 0, true, false, 0))
+            () ->
+                new StorageOptions(
+                    data, data.resolve("m"), 1 << 20, 1 << 20, 0, true, true, false, 0))
         .hasMessageContaining("marker_directory");
     assertThatThrownBy(
-            () -> new StorageOptions(data, node.markerDirectory, 5, 1 << 20, 0, true, false, 0))
+            () ->
+                new StorageOptions(data, node.markerDirectory, 5, 1 << 20, 0, true, true, false, 0))
         .hasMessageContaining("cache_bytes");
   }
 

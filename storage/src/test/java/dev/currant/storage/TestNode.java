@@ -122,7 +122,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
         cacheBytes,
         logRetentionBytes,
         logRetentionNanos,
-        true,
+        /* hugePages= */ true,
+        /* cacheCompression= */ true,
         directIo,
         repairRowsPerSecond);
   }

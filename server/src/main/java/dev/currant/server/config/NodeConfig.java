@@ -185,6 +185,7 @@ public final class NodeConfig {
         (long) settings.getInteger(Setting.LOG_RETENTION_MB) << 20,
         getRetentionNanos(),
         settings.getBoolean(Setting.HUGE_PAGES),
+        settings.getBoolean(Setting.CACHE_COMPRESSION),
         settings.getBoolean(Setting.DIRECT_IO),
         settings.getInteger(Setting.REPAIR_ROWS_PER_SECOND));
   }

@@ -148,6 +148,11 @@ public enum Setting {
       createInteger(1, 128 << 10).allowAuto(),
       "The off-heap row cache. `auto` is 80 to 90% of the memory beyond the heap and 1 GiB."),
   HUGE_PAGES("true", createBoolean(), "Whether the row cache asks for transparent huge pages."),
+  /** See journal/cache-compression.md for the speed and the memory of each choice. */
+  CACHE_COMPRESSION(
+      "true",
+      createBoolean(),
+      "Whether the row cache [compresses values](performance.md#memory). Turn it off for faster reads if all rows fit in the cache anyway."),
   /**
    * On virtual machines that return freed pages to their host, this removes stalls of 20 to 85 ms
    * every 5 s. It is off because not every file system supports it, and because the page cache

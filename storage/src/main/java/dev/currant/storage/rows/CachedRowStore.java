@@ -51,6 +51,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
       RowDatabase database,
       long cacheBytes,
       boolean hugePages,
+      boolean cacheCompression,
       StorageThreads threads,
       Consumer<PurgeState> diskDiscarder)
       throws IOException {
@@ -76,7 +77,9 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
         () -> {
           while (threads.sleepUnlessStopping(POPULATE_INTERVAL_NANOS)) {
             cache.populateUpcomingPages();
-            cache.updateCompression();
+            if (cacheCompression) {
+              cache.updateCompression();
+            }
             estimatedRowCount = database.estimateRowCount();
           }
         });

@@ -46,7 +46,9 @@ class LogRetentionTest {
     threads.requestStop();
     try (RowDatabase database =
             RowDatabase.openDatabase(directory.resolve("rows"), false, _ -> {});
-        CachedRowStore store = new CachedRowStore(database, 1 << 20, false, threads, _ -> {})) {
+        CachedRowStore store =
+            new CachedRowStore(
+                database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
       new LogRetention(index, new SpareSegments(directory, 1), store, settings).trimLog(purgeBound);
     }
 

@@ -21,7 +21,13 @@ class CacheWarmingTest {
     try (RowDatabase database =
             RowDatabase.openDatabase(directory, /* directIo= */ false, _ -> {});
         CachedRowStore store =
-            new CachedRowStore(database, 1 << 20, /* hugePages= */ false, threads, _ -> {})) {
+            new CachedRowStore(
+                database,
+                1 << 20,
+                /* hugePages= */ false,
+                /* cacheCompression= */ true,
+                threads,
+                _ -> {})) {
       try {
         store.installRow(new Entry(new byte[1], new byte[1 << 20], 1), (_, _, _) -> 0);
         store.writeInstalledRows();

@@ -37,7 +37,9 @@ class CompactionLimiterTest {
         };
     database = RowDatabase.openDatabase(directory, diskSpace, false, failures::add);
     try (var _ = database;
-        var _ = new CachedRowStore(database, 1 << 20, false, threads, _ -> {})) {
+        var _ =
+            new CachedRowStore(
+                database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
       try {
         firstCheck.await();
         compactUntilResultIs(false);
@@ -63,7 +65,9 @@ class CompactionLimiterTest {
         MoveState.createInitial(slots).beginAttempt(new SlotMove(1, 0, 1, slots), 1).releaseSlots();
     database = RowDatabase.openDatabase(directory, false, failures::add);
     try (var _ = database;
-        var store = new CachedRowStore(database, 1 << 20, false, threads, _ -> {})) {
+        var store =
+            new CachedRowStore(
+                database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
       try {
         writeRows();
         database.flushMemtables();

@@ -58,7 +58,9 @@ class LargeValueCompactorTest {
       for (int fileIndex = 0; fileIndex < FILE_COUNT; fileIndex++) {
         writeFile(overwritesRows ? 0 : fileIndex);
       }
-      try (var _ = new CachedRowStore(database, 1 << 20, false, threads, _ -> {})) {
+      try (var _ =
+          new CachedRowStore(
+              database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
         try {
           spaceChecks.acquire();
           database.setOptions(RocksSettings.createCompactionOptions(/* loading= */ false));
