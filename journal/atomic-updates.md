@@ -39,3 +39,10 @@ No update failed in these runs, or with any one link cut. Nor did any of 1,000 p
 - **1,500 seeds passed without sending an update.** A wrapper of the simulated request dropped the update, which became a plain write. Only the planted bugs showed that, by surviving. `UpdateCheck` now refuses an update without an observation.
 - **A restarted voter's watermark was taken to follow its repeated votes.** It can now withhold them for longer. A plain read at the coordinator then skipped an own pending result that the voter's earlier incarnation had committed and returned (seed 78, at 2 of 2). A new incarnation now marks the pending entries as uncovered.
 - **Forwarded updates overflowed a small stream buffer,** and their retries did so again (seed 773). They may now fill an eighth of it.
+- **One slow region stopped all updates** (bug 902, found by a model tester). An attempt's time limit and the sequencer's wait both used the longest round trip. The first now uses that to the sequencer or the quorum, and the second is capped.
+- **Nothing limited the rows that the sequencer held.** A pipeline on 500 keys of 1 MB loaded them all. Loads now wait above 32 MiB.
+
+## Not done
+
+`MAXVERSION` still uses [light reservations](key-reservations.md) and their wait of one second. A backfill's low version cannot be a result, so they could not be deleted anyway.
+The import's wait of 20 s covers its unconditional first attempts, which no conditional resend can stop.

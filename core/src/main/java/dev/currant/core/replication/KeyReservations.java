@@ -1,6 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Versions;
@@ -49,9 +48,7 @@ public final class KeyReservations {
   /** Returns whether a key of {@code payload} is reserved for a higher stamp than the payload's. */
   boolean hasConflict(Payload payload) {
     long stamp = Versions.getStamp(payload.getVersion());
-    if (stamp >= highestStamp
-        || payload.isControl()
-        || (payload instanceof Entry row && row.isResult())) {
+    if (stamp >= highestStamp || payload.isControl()) {
       return false;
     }
     for (int index = 0; index < payload.getEntryCount(); index++) {

@@ -21,6 +21,7 @@ final class KeyQueue {
 
   boolean isReserving;
   int openBatchCount;
+  int baseBytes;
 
   /** The sum of {@link Batch#updateCount} over the open batches. */
   int waitingUpdateCount;

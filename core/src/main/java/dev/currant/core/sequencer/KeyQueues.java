@@ -22,6 +22,7 @@ final class KeyQueues {
   private final EntryTable table;
   private final Map<ByteBuffer, KeyQueue> queuesByKey = new HashMap<>();
   private final List<KeyQueue> queuesWithArrivals = new ArrayList<>();
+  private long baseBytes;
 
   KeyQueues(LocalReplica local, EntryTable table) {
     this.local = local;
@@ -58,9 +59,22 @@ final class KeyQueues {
     return batches;
   }
 
+  void setBaseBytes(KeyQueue queue, int sizeBytes) {
+    baseBytes += sizeBytes - queue.baseBytes;
+    queue.baseBytes = sizeBytes;
+  }
+
+  /** Returns the size of the rows of the keys that wait for a result. */
+  long getBaseBytes() {
+    return baseBytes;
+  }
+
   void closeBatch(Batch batch) {
     KeyQueue queue = batch.queue;
     queue.waitingUpdateCount -= batch.updateCount;
+    if (queue.waitingUpdateCount == 0) {
+      setBaseBytes(queue, 0);
+    }
     if (--queue.openBatchCount == 0 && queue.arrivals.isEmpty()) {
       queuesByKey.remove(ByteBuffer.wrap(queue.key));
     }

@@ -82,7 +82,12 @@ public final class ReservationRounds {
         queues.closeBatch(batch);
       } else if (!requiresResult(batch)) {
         queues.closeBatch(batch);
-        unchangedRows.answerAttempts(queue.key, queue.slot, batch.attempts, nowNanos);
+        unchangedRows.answerAttempts(
+            queue.key,
+            queue.slot,
+            queue.getHighestEntry().getSizeBytes(),
+            batch.attempts,
+            nowNanos);
       } else if (replicator.voterRules.tryGrantReservation(
           queue.key, batch.version, () -> sendReservation(batch), nowNanos)) {
         queue.isReserving = true;

@@ -46,6 +46,14 @@ public final class Sequencer {
    */
   private static final int MAX_STAMPS_PER_UPDATE = 256;
 
+  /** Limits the bases and the rows of quorum reads. Each load in progress can add one row. */
+  private static final long MAX_ROW_BYTES = 32 << 20;
+
+  private static final int MAX_LOAD_COUNT = 64;
+
+  /** The writes of a voter within this round trip are awaited, however near the quorum is. */
+  private static final long AWAITED_ROUND_TRIP_NANOS = 150 * MILLISECOND;
+
   public final ReservationRounds rounds;
 
   private final LocalReplica local;
@@ -59,6 +67,8 @@ public final class Sequencer {
   /** In order of version. */
   private final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>();
 
+  private final ArrayDeque<Runnable> waitingLoads = new ArrayDeque<>();
+  private int loadCount;
   private long nextBatchNanos = Times.DISTANT_PAST;
 
   /** The callbacks of {@code reader} must run on the replica thread. */
@@ -117,7 +127,15 @@ public final class Sequencer {
   public long startBatches(long nowNanos) {
     if (queues.hasArrivals() && nowNanos >= nextBatchNanos) {
       nextBatchNanos = nowNanos + MIN_BATCH_INTERVAL_NANOS;
-      queues.openBatches(new SynchronizedStreams(peers)).forEach(this::loadRow);
+      long purgeBound = local.purgeBound.getKnownBound();
+      for (Batch batch : queues.openBatches(new SynchronizedStreams(peers))) {
+        waitingLoads.add(() -> loadRow(batch, purgeBound));
+      }
+    }
+    while (!waitingLoads.isEmpty()
+        && loadCount < MAX_LOAD_COUNT
+        && queues.getBaseBytes() + unchangedRows.getReadBytes() < MAX_ROW_BYTES) {
+      waitingLoads.remove().run();
     }
     return queues.hasArrivals() ? nextBatchNanos : Times.DISTANT_FUTURE;
   }
@@ -140,17 +158,30 @@ public final class Sequencer {
     readyQueues.forEach(queue -> rounds.startRound(queue, nowNanos));
   }
 
-  private void loadRow(Batch batch) {
+  /** A voter far beyond the quorum delays no update. Its concurrent writes of the key may fail. */
+  private long computeWriteWaitNanos(long nowNanos) {
+    long maxRoundTripNanos =
+        Math.max(AWAITED_ROUND_TRIP_NANOS, 3 * peers.getQuorumRoundTripNanos());
+    return Math.min(peers.getLongestRoundTripNanos(nowNanos), maxRoundTripNanos)
+        + WRITE_WAIT_MARGIN_NANOS;
+  }
+
+  private void loadRow(Batch batch, long purgeBound) {
+    if (local.getNowNanos() >= Attempt.findLastDeadline(batch.attempts)) {
+      queues.refuseBatch(batch, ErrorCode.BUSY, "the sequencer holds too many rows");
+      return;
+    }
     String refusal = queues.findSlotRefusal(batch);
     if (refusal != null) {
       queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, refusal);
       return;
     }
     byte[] key = batch.queue.key;
-    long purgeBound = local.purgeBound.getKnownBound();
+    loadCount++;
     rowLookup.lookUpRow(
         key,
         row -> {
+          loadCount--;
           // A purge may have removed the tombstone above an entry that the queue has observed.
           if (local.purgeBound.getKnownBound() == purgeBound) {
             requestStamps(batch, row.toEntry(key));
@@ -159,7 +190,10 @@ public final class Sequencer {
                 batch, ErrorCode.UNAVAILABLE, "a purge began while the row was read");
           }
         },
-        () -> queues.refuseBatch(batch, ErrorCode.BUSY, "the row could not be read from the disk"));
+        () -> {
+          loadCount--;
+          queues.refuseBatch(batch, ErrorCode.BUSY, "the row could not be read from the disk");
+        });
   }
 
   private void requestStamps(Batch batch, Entry row) {
@@ -173,7 +207,8 @@ public final class Sequencer {
     batch.attempts.removeIf(
         attempt -> evaluator.evaluateIfUnchanged(attempt) != null && unchanged.add(attempt));
     if (!unchanged.isEmpty()) {
-      unchangedRows.answerAttempts(queue.key, queue.slot, unchanged, nowNanos);
+      unchangedRows.answerAttempts(
+          queue.key, queue.slot, highest.getSizeBytes(), unchanged, nowNanos);
     }
     if (batch.attempts.isEmpty()) {
       queues.closeBatch(batch);
@@ -188,6 +223,7 @@ public final class Sequencer {
     }
     batch.updateCount = Math.max(1, Attempt.countUpdates(batch.attempts));
     queue.waitingUpdateCount += batch.updateCount;
+    queues.setBaseBytes(queue, highest.getSizeBytes());
     batch.stampCount =
         1
             + (int)
@@ -217,8 +253,7 @@ public final class Sequencer {
           version > rowVersion, "a batch is stamped above the row that it has read", version);
       long nowNanos = local.getNowNanos();
       batch.version = version;
-      batch.waitEndNanos =
-          nowNanos + peers.getLongestRoundTripNanos(nowNanos) + WRITE_WAIT_MARGIN_NANOS;
+      batch.waitEndNanos = nowNanos + computeWriteWaitNanos(nowNanos);
       stampedBatches.add(batch);
     }
 

@@ -23,6 +23,7 @@ final class UnchangedRowReader {
   private final ReplicaReader reader;
   private final Consumer<Attempt> changeConsumer;
   private final RequestOptions options = new RequestOptions();
+  private long readBytes;
 
   /** {@code changeConsumer} gets the attempts that would change the row after all. */
   UnchangedRowReader(LocalReplica local, ReplicaReader reader, Consumer<Attempt> changeConsumer) {
@@ -35,8 +36,14 @@ final class UnchangedRowReader {
     options.renewsErrorBudget = false;
   }
 
-  void answerAttempts(byte[] key, int slot, List<Attempt> attempts, long nowNanos) {
-    Read read = new Read(key, slot, attempts);
+  /** Returns the expected size of the rows of the reads in progress. */
+  long getReadBytes() {
+    return readBytes;
+  }
+
+  void answerAttempts(byte[] key, int slot, int rowBytes, List<Attempt> attempts, long nowNanos) {
+    Read read = new Read(key, slot, rowBytes, attempts);
+    readBytes += rowBytes;
     options.timeoutNanos = read.deadlineNanos - nowNanos;
     reader.beginPipeline();
     reader.readAsync(key, slot, options, read);
@@ -45,12 +52,14 @@ final class UnchangedRowReader {
   private final class Read implements RequestCallback<ReadResult> {
     private final byte[] key;
     private final int slot;
+    private final int rowBytes;
     private final List<Attempt> attempts;
     private final long deadlineNanos;
 
-    Read(byte[] key, int slot, List<Attempt> attempts) {
+    Read(byte[] key, int slot, int rowBytes, List<Attempt> attempts) {
       this.key = key;
       this.slot = slot;
+      this.rowBytes = rowBytes;
       this.attempts = attempts;
       this.deadlineNanos = Attempt.findLastDeadline(attempts);
     }
@@ -70,10 +79,12 @@ final class UnchangedRowReader {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
+      readBytes -= rowBytes;
       attempts.forEach(attempt -> attempt.sendRefusal(code, message));
     }
 
     private void sendReplies(Entry row) {
+      readBytes -= rowBytes;
       BatchEvaluator evaluator =
           new BatchEvaluator(row, /* purgeBound= */ 0, local.clock.readClock());
       for (Attempt attempt : attempts) {

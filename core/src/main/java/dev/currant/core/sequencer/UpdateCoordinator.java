@@ -258,12 +258,14 @@ public final class UpdateCoordinator {
     long windowNanos =
         (ATTEMPT_MARGIN_NANOS << Math.min(request.refusalCount, MAX_BACKOFF_SHIFT))
             + 2 * roundTripNanos;
+    long stampDelayNanos =
+        Math.max(peers.getQuorumRoundTripNanos(), link == null ? 0 : link.peer.getRoundTripNanos());
     request.attemptId = ++lastAttemptId;
     request.attemptAfterClock = local.clock.advanceClock(nowNanos, request.afterClock);
     request.attemptBeforeClock =
         Math.min(
             request.beforeClock,
-            request.attemptAfterClock + Math.min(windowNanos, timeoutNanos - roundTripNanos));
+            request.attemptAfterClock + Math.min(windowNanos, timeoutNanos - stampDelayNanos));
     if (request.requestId == 0) {
       int localIndex = local.config.replicaIndex();
       request.requestId =

@@ -1,5 +1,6 @@
 package dev.currant.simulation.client;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
@@ -182,6 +183,7 @@ public final class Clients {
         hasCountedTimeout(call)
             && !isBackfillAfterPurge(call)
             && !mayFollowSequencerChange(call)
+            && !precedesFinalization(call)
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
       availabilityCheck.countSuccess(computeShardMask(call), call.nodeIndex, call.sentNanos);
@@ -219,6 +221,12 @@ public final class Clients {
         && hasUpdatedKey(call)
         && context.getNowNanos() - call.sentNanos < call.timeoutNanos
         && !availabilityCheck.wereAllVotersHealthy(call.sentNanos);
+  }
+
+  boolean precedesFinalization(Call call) {
+    return call.condition != null
+        && call.errorCode == ErrorCode.ERR
+        && shard.getScenario().initialFeatureLevel < FeatureLevel.RELEASE_0_3;
   }
 
   /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */

@@ -84,7 +84,7 @@ public final class FinalProbes {
     call.completionListener =
         _ -> {
           openProbeCount--;
-          if (!call.hasSucceeded()) {
+          if (!call.hasSucceeded() && !clients.precedesFinalization(call)) {
             lastFailure = call.toString();
             startProbe(RETRY_NANOS, callFactory);
           }

@@ -81,6 +81,22 @@ class AtomicUpdateTest {
         .isTrue();
   }
 
+  /** Bug 902. */
+  @Test
+  void slowRegionFailsNoUpdateInTheOthers() {
+    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 470 * MILLISECOND);
+    shard.changeLinksTo(2, link -> link.extraDelayNanos = 470 * MILLISECOND);
+
+    for (int count = 1; count <= 20; count++) {
+      shard.runFor(2000);
+      assertThat(
+              shard
+                  .awaitSuccess(counter.startIncrement(count % 2, 1, new RequestOptions()))
+                  .number())
+          .isEqualTo(count);
+    }
+  }
+
   @Test
   void retryAtAnotherVoterRepeatsTheReplyAfterTheSequencersDeath() {
     shard.awaitSuccess(counter.startSet(0, 2));
