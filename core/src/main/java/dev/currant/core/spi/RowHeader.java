@@ -86,15 +86,17 @@ public final class RowHeader {
     long deadlineMillis =
         (flags & HAS_DEADLINE) == 0 ? RowAttributes.NO_DEADLINE : source.getLong();
     long sequence = (flags & HAS_SEQUENCE) == 0 ? RowAttributes.NO_SEQUENCE : source.getLong();
-    RowAttributes attributes = new RowAttributes(
-        (flags & RESULT) != 0,
-        (flags & HASH) != 0,
-        deadlineMillis,
-        (flags & FINAL_DEADLINE) != 0,
-        sequence,
-        (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong());
+    RowAttributes attributes =
+        new RowAttributes(
+            (flags & RESULT) != 0,
+            (flags & HASH) != 0,
+            deadlineMillis,
+            (flags & FINAL_DEADLINE) != 0,
+            sequence,
+            (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong());
     if (attributes.isPlain() || computeFlags(attributes) != (flags & ~TOMBSTONE)) {
-      throw new IllegalArgumentException("the header flags " + flags + " do not match " + attributes);
+      throw new IllegalArgumentException(
+          "the header flags " + flags + " do not match " + attributes);
     }
     return attributes;
   }
