@@ -58,6 +58,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Atomic updates in the core](atomic-updates.md)
 - [Write admission](write-admission.md)
 - [Pacing ordinary writes](write-pacing.md)
+- [The cost of a write](write-cost.md)
 - [CPU time of the replica and log threads](cpu-time.md)
 - [Poll pacing](poll-pacing.md)
 - [Fewer flow-control mechanisms](flow-control.md)

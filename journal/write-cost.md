@@ -1,0 +1,51 @@
+# The cost of a write
+
+## Problem
+
+The targets are 30 µs of CPU time per write over three nodes, 150,000 writes/s per shard, and 4 disk bytes per byte written. **None is shown to be met.** Replicated Valkey took 9.5 µs on another machine, without encryption or a quorum wait.
+
+## Profile
+
+d354f7fa at 40,000 writes/s of 216 bytes, with the driver of `benchmarks/write-path/run.sh` and async-profiler. All processes shared 4 vCPUs of an Intel Xeon. A write took 61 to 65 µs:
+
+| Thread | µs | Largest parts |
+| --- | --- | --- |
+| Replica | 37 | Packets and their encryption about 30%, `RecentVersions` 13%, the row cache and buffer 7%, the map of entries 6%. No method has over 4% of its own. |
+| I/O | 8 | |
+| Row writers | 5 to 6 | The memtable 51% |
+| Flushes and compactions | 0 to 9 in windows of other runs | |
+| Log | 3 to 4 | `fdatasync` 36%, zeroing new segments 17% |
+
+## Two trials
+
+35,000 writes/s on 2 million keys, three alternating runs, the mean of each run's last 18 s. Neither change had run the tests when this was written.
+
+| | µs per write | Of that, replica threads | Disk bytes per byte |
+| --- | --- | --- | --- |
+| fc675cdd | 66, 65, 73 | 37, 38, 41 | 5.1, 4.9, 5.0 |
+| Sorted files from 4 MB/s instead of 20, and four times the buckets in `RowBuffer` | 59, 60, 61 | 39, 39, 39 | 3.9, 3.9, 4.1 |
+| And consecutive versions share a page of the map of entries | 50, 58, 60 | 32, 37, 38 | 4.1, 4.1, 4.1 |
+
+The first gain is overstated: such a load defers compaction until level 0 has 2 GiB, which these runs did not reach. The row writers and flushes alone saved about 6 µs. A restart would then replay up to 512 MiB of log instead of 128.
+The second gain is close to the noise.
+
+## Compaction
+
+RocksDB alone, with 50 million rows and all sizes scaled by 1/64. Uniform overwrites of 1.5 times the rows, one run each. The log adds 1.4 bytes per byte.
+
+| Files in level 0; base level; multiplier | Disk bytes per byte | Largest size between compactions, per byte of rows |
+| --- | --- | --- |
+| 4; 1 GiB; 10, as configured | 9.1 | 1.36 |
+| 8; 1 GiB; 10 | 7.4 | 1.39 |
+| 16; 1 GiB; 10 | 7.1 | 1.43 |
+| 16; 2 GiB; 10 | 5.3 | 1.47 |
+| 16; 2 GiB; 4 | 4.8 | 1.74 |
+| 24; 3 GiB; 10 | 4.6 | 1.63 |
+| 32; 4 GiB; 10 | 3.9 | 1.80 |
+| Universal, 12 files, 50% size amplification | 4.4 | 1.68 |
+
+A larger level 0 gains as much as universal compaction, and changes no format. Its cost for cache misses and scans was not measured, so the settings are unchanged.
+
+## Not built
+
+Each value crosses the network four times, since a peer's vote carries it to the other peer. Omitting it would nearly halve the packets. But a vote would then wait for the coordinator's stream, and one slow link would delay both of a voter's watermarks.
