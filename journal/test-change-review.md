@@ -178,3 +178,27 @@ The recorded scenario of bug 433 no longer breaks `CERTAIN_READS` in any of its 
 The test moved from `RecordedScenarioTest` to a script in `RegionSuspendTest`: a voter and its read replica are partitioned from the other voters and stopped for 1 s, with a hold margin of 100 ms.
 Each of the seeds 1 to 30 breaks `CERTAIN_READS` if every clock stops, and none has a violation if the kernel sees the suspend.
 The test requires both results in each of the seeds 1 to 3. The recorded scenario still runs with a suspend that the kernel sees.
+
+## Slow nodes, upgrades, write pacing and the seeds' checks (`be867723` to `34eec040`)
+
+A model that wrote none of these changes reviewed their diffs. It ran none of the tests, and found no change that hides a known fault of the product.
+
+| Change | Verdict |
+| --- | --- |
+| `541bf4dc`: the promise check accepts `MOVED` from a stopping node | **Weaker than the docs.** It also accepts `MOVED` for writes, which are never redirected because that could reorder them. The server redirects only reads today. Limit the exemption to reads. |
+| `36e21400`: `UpdateHistory` accepts the error that asks for `finalize-upgrade` | **Weaker than the docs.** It also applies after the finalization, so this check would pass a node that refuses updates forever. End it once all nodes have the new level. |
+| `3fa00041`: `WriteOrderCheck` allows one more link delay after a hidden clock stop | Weaker, and justified: the guarantees exempt a lagging coordinator. It covers the whole run, not only the time after the stop. A session's own order has no tolerance. |
+| `3fa00041`: a cancelled write may take effect until its deadline | Weaker, and justified by the Java client's docs. It allows 1 s from the cancellation, even for a shorter deadline. `CALL_ORDER` still covers such writes. |
+| `4889c0aa`: `VersionResolver` | Stricter: an acknowledged `SET` that was not stored needs a committed, overlapping `SET`. The skipped commands stored and returned nothing. |
+| `4889c0aa`: `OrderPromises`, `History`, `KeyCountCheck`, `ShardScanner`, `PlainReadResolver`, `RecordedScenarioTest`, `WithheldVoteReadTest` | Stricter. |
+| `4889c0aa`, `05fd899f`: failed `CHANGES` calls, `BUSY` after a freeze, and scans that lack memory | Weaker, and justified. Each allows documented errors under their conditions, and no wrong answer. |
+| `3fa00041`, `05fd899f`: `mayAwaitStartHold` | Weaker, and recorded as bug 830. It applies after any fault, although the bug needs a restart. |
+| `44b46905`: two cases of `SlowNodeTest` use p95 | Weaker, and recorded as bug 850. Only the read replica's p99 has an expected failure; nothing checks the forwarder's. |
+| `44b46905`: `LostStreamReadTest`, the script of bug 263; `d9b2a4a3`: `GenerationTest`; `74b3cd71`: `EarlierReleaseEndToEndTest` | Stricter. |
+| `fc675cdd`: the floor of `WriteOverloadTest` falls from 36,000 to 31,500 writes/s | Weaker, for an intended trade-off: new cases require that under 1% of the reads wait at that rate. |
+| `fc675cdd`: `BulkRateTest` | Stricter in form. Its reference is the rate of ordinary writes, which that commit paces, so it should also have an absolute floor. |
+| `7a2da608`: 10 smaller packets per millisecond; the MTU script | As strict in bytes. The script has a smaller MTU and a quorum read, but observes only 6 s for a limit of 5. |
+| `baeb2625`: `StoppedClockTest` sums three seeds | Slightly weaker: seed 1 alone fails, at 47% against 50. By the author's figures its hits in the partition fell by 2%, and its healthy ones rose by 20%. |
+| `7bbb0226`, `ac9d3fe2`, `355eb48d`, `16c5fc08` | As strict. Each changes the setup so that the trigger occurs again. |
+| `9f584da6`: `upgrade-mixed` | Replaced by checks of the supported upgrade. It no longer checks that nodes of 0.1.0 and later ones refuse each other. |
+| `df155730`: the cut in `checkout-faults.yaml` comes first | Justified if the overlap left no quorum, as its author reports. The author had not rerun it. |
