@@ -9,3 +9,5 @@
 By the code, two steps depend on the longest round trip. `Sequencer` waits up to that long for every live voter's lower writes, and `UpdateCoordinator.sendAttempt` subtracts it from the time in which an attempt may be stamped.
 
 The script is [slow_region_stops_updates.py](../testing/reproductions/slow_region_stops_updates.py).
+
+The attempt's limit now uses the round trip to the sequencer or the quorum, and the wait is capped ([atomic updates](atomic-updates.md)). All six updates of the script succeed.

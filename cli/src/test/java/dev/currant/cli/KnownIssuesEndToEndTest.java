@@ -51,6 +51,7 @@ final class KnownIssuesEndToEndTest {
       strings = {
         "late_write_beside_lagging_wall_clock.py",
         "read_after_suspend_is_stale.py --region",
+        "slow_region_stops_updates.py",
         "slewing_node_refuses_writes.py",
         "shard_scan_misses_moved_keys.py",
         "rerun_elsewhere_starts_over.py --pipe",

@@ -403,7 +403,7 @@ final class CommandsTest {
           CSET k v FAST           | unknown option 'FAST'
           CMGET 3 k               | count is 3
           CMSET 2 k v k           | count is 2
-          CSCAN 0 FOO             | MATCH, COUNT, TYPE, WITHVALUES, CONFIDENCE
+          CSCAN 0 FOO             | MATCH, COUNT, TYPE, WITHVALUES, WITHATTRIBUTES, CONFIDENCE
           COMMAND LIST FILTERBY x | MODULE
           CLIENT LIST TYPE x      | TYPE normal
           SLOWLOG GET -2          | count is '-2'

@@ -40,7 +40,7 @@ final class ScanOrderTest {
     try (TestCluster cluster =
             new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
         TestClient client = cluster.connectTo("a1")) {
-      assertThat(client.runCommand("SCAN", "0", "TYPE", "hash")).isEqualTo(List.of("0", List.of()));
+      assertThat(client.runCommand("SCAN", "0", "TYPE", "list")).isEqualTo(List.of("0", List.of()));
     }
   }
 

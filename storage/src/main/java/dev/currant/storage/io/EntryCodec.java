@@ -3,6 +3,7 @@ package dev.currant.storage.io;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowBody;
 import java.nio.ByteBuffer;
@@ -89,11 +90,16 @@ public final class EntryCodec {
     if (keyLength > Entry.CONTROL_KEY_BYTES || keyLength > source.remaining()) {
       throw new CorruptDataException("entry has invalid key length " + keyLength);
     }
+    boolean isReservation = (keyField & RESERVATION) != 0;
+    if (isReservation && descriptor != Row.NO_VALUE) {
+      throw new CorruptDataException("reservation has a body with descriptor " + descriptor);
+    }
     byte[] key = new byte[keyLength];
     source.get(key);
     try {
-      Entry entry = RowBody.readEntry(key, version, descriptor, source);
-      return (keyField & RESERVATION) == 0 ? entry : Entry.createReservation(key, version);
+      return isReservation
+          ? Entry.createReservation(key, version)
+          : RowBody.readEntry(key, version, descriptor, source);
     } catch (IllegalArgumentException error) {
       throw new CorruptDataException("entry is invalid: " + error.getMessage());
     }
