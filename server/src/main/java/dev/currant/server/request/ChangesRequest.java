@@ -285,6 +285,10 @@ public final class ChangesRequest extends ShardPageRequest {
   }
 
   private void completePage(ChangeCursor next, List<Entry> rows) {
+    if (EarlierExport.omitsAttributes(settings, rowLimit, rows)) {
+      completeError(ErrorCode.ERR, EarlierExport.ERROR_DETAIL);
+      return;
+    }
     completeWith(
         writer -> {
           writer.writeArrayHeader(4);

@@ -126,10 +126,7 @@ public final class ScanRequest extends ShardPageRequest {
 
   private boolean matchesType(Entry row) {
     if (row.getValue() == null) {
-      return query.typeName() == null
-          && query.withValues()
-          && settings.repliesWithAttributes()
-          && !row.isPurgeable();
+      return query.typeName() == null && query.withValues() && !row.isPurgeable();
     }
     return query.typeName() == null
         || query.typeName().equalsIgnoreCase(row.getAttributes().isHash() ? "hash" : "string");
@@ -196,7 +193,6 @@ public final class ScanRequest extends ShardPageRequest {
               ? RowReplies.parseRow(key, elements.getElement(index + 1), Versions.NEVER_WRITTEN)
               : new Entry(key, new byte[0], Versions.NEVER_WRITTEN));
     }
-    rows.removeIf(row -> row.getValue() == null && !matchesType(row));
     completePage(new Page(Long.parseLong(reply.getElement(0).getText()), rows));
   }
 
@@ -246,12 +242,21 @@ public final class ScanRequest extends ShardPageRequest {
   }
 
   private void completePage(Page page) {
+    if (query.withValues()
+        && EarlierExport.omitsAttributes(settings, query.rowLimit(), page.rows())) {
+      completeError(ErrorCode.ERR, EarlierExport.ERROR_DETAIL);
+      return;
+    }
+    List<Entry> rows =
+        page.rows().stream()
+            .filter(row -> row.getValue() != null || settings.repliesWithAttributes())
+            .toList();
     long nextCursor =
         page.nextCursor() == 0
             ? 0
             : skipExcludedSlots(page.nextCursor(), query, dispatcher) % END_CURSOR;
     if (listener != null) {
-      listener.receivePage(nextCursor, page.rows().stream().map(Entry::getKey).toList());
+      listener.receivePage(nextCursor, rows.stream().map(Entry::getKey).toList());
       return;
     }
 
@@ -259,8 +264,8 @@ public final class ScanRequest extends ShardPageRequest {
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
           writer.writeBulkNumber(nextCursor);
-          writer.writeArrayHeader(page.rows().size() * (query.withValues() ? 2 : 1));
-          for (Entry row : page.rows()) {
+          writer.writeArrayHeader(rows.size() * (query.withValues() ? 2 : 1));
+          for (Entry row : rows) {
             writer.writeBulk(row.getKey());
             if (query.withValues()) {
               RowReplies.writeValue(writer, row, settings.repliesWithAttributes());
