@@ -48,7 +48,8 @@ final class EarlierExportTest {
         assertThat(sendTagged(owner, command + TOOL_OPTIONS)).asString().contains("updated");
       }
 
-      sendTagged(owner, writeFormat.formatted(key));
+      assertThat(owner.getText("GETDEL", key)).isEqualTo("updated");
+      assertThat(sendTagged(owner, writeFormat.formatted(key))).asString().doesNotStartWith("-");
 
       for (TestClient client : List.of(owner, forwarder)) {
         for (String command : pageCommands) {
