@@ -3,9 +3,11 @@ package dev.currant.bench;
 import dev.currant.bench.load.BulkOperations;
 import dev.currant.bench.load.ClientSet;
 import dev.currant.bench.load.Dataset;
+import dev.currant.bench.load.LoadGenerator;
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.measure.IntervalStatistics;
 import dev.currant.bench.measure.RequestStatistics;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Fault;
@@ -100,6 +102,7 @@ public final class BenchmarkRun {
     progress.printLine("loading %,d keys", catalogKeyCount);
     progress.timeKeyPass(
         "saved", catalogKeyCount, () -> bulk.writeKeys(0, catalogKeyCount, allRegions));
+    LoadGenerator.writeStocks(scenario, clients);
     TrafficRun run = new TrafficRun(scenario, deployment, bulk, tasks, progress);
     Timeline timeline = progress.announceTimeline(scenario, startTime);
     GapSampler gaps = new GapSampler(deployment::probeNode, timeline);
@@ -140,6 +143,8 @@ public final class BenchmarkRun {
             gaps.stopSampling(),
             timeline),
         null,
-        result.checkouts());
+        result.generator().finishSales().stream()
+            .map(part -> StockLedger.summarizeSale(List.of(part)))
+            .toList());
   }
 }

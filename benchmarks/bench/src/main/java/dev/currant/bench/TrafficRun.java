@@ -10,7 +10,6 @@ import dev.currant.bench.measure.CpuMeter;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.measure.StealMeter;
-import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
@@ -45,7 +44,7 @@ public final class TrafficRun {
       double serverCpuSeconds,
       double stealCores,
       Map<Integer, ClientStatistics> countersByRegion,
-      List<StockLedger.Summary> checkouts) {
+      LoadGenerator generator) {
     public List<ClientSummary> summarizeClients(int processIndex) {
       return countersByRegion.entrySet().stream()
           .map(
@@ -127,6 +126,7 @@ public final class TrafficRun {
     startCounters.forEach(
         (regionIndex, start) ->
             counters.merge(regionIndex, start, ClientSummary::subtractCounters));
+    generator.waitForDecrements();
     return new Result(
         timeline,
         measuredSeconds,
@@ -136,7 +136,7 @@ public final class TrafficRun {
         serverCpu.computeCpuSeconds(),
         steal.computeStealCores(),
         counters,
-        generator.finishSales());
+        generator);
   }
 
   /** Returns the faults' times, once the analyzer has drained. */

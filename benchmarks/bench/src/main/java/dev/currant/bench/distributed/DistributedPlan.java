@@ -27,7 +27,7 @@ public record DistributedPlan(
     boolean verifiesCatalog) {
   private static final int MAX_PROCESS_COUNT = 300;
   private static final Set<Traffic.Kind> SUPPORTED_KINDS =
-      Set.of(Traffic.Kind.STANDARD, Traffic.Kind.SALE);
+      Set.of(Traffic.Kind.STANDARD, Traffic.Kind.SALE, Traffic.Kind.CHECKOUT);
 
   public DistributedPlan {
     int regionCount = listProcessRegions(scenario, processCount).size();
@@ -39,7 +39,7 @@ public record DistributedPlan(
     for (Traffic traffic : scenario.traffic()) {
       if (!SUPPORTED_KINDS.contains(traffic.kind())) {
         throw new IllegalArgumentException(
-            "traffic '%s' cannot be divided among processes; with --hub, the kind must be standard or sale"
+            "traffic '%s' cannot be divided among processes; with --hub, the kind must be standard, sale or checkout"
                 .formatted(traffic.name()));
       }
     }

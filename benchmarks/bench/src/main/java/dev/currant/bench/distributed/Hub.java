@@ -6,6 +6,7 @@ import dev.currant.bench.ProgressLog;
 import dev.currant.bench.ReplicaComparison;
 import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.RequestStatistics;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
@@ -147,6 +148,13 @@ public final class Hub {
             gaps,
             timeline),
         clockErrorNanos / 1e6,
-        List.of());
+        summarizeSales(results));
+  }
+
+  private static List<StockLedger.Summary> summarizeSales(List<ProcessResult> results) {
+    return IntStream.range(0, results.getFirst().checkouts().size())
+        .mapToObj(index -> results.stream().map(result -> result.checkouts().get(index)).toList())
+        .map(StockLedger::summarizeSale)
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import dev.currant.bench.TrafficRun;
 import dev.currant.bench.load.BulkOperations;
 import dev.currant.bench.load.ClientSet;
 import dev.currant.bench.load.Dataset;
+import dev.currant.bench.load.LoadGenerator;
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
@@ -127,6 +128,9 @@ public final class LoadProcess {
       progress.printLine("loading %,d keys", keyCount);
       progress.timeKeyPass("saved", keyCount, () -> bulk.writeCatalogKeys(firstKeyIndex, keyCount));
     }
+    if (writer.processIndex() == 0) {
+      LoadGenerator.writeStocks(scenario, clients);
+    }
     TrafficRun run = new TrafficRun(scenario, deployment, bulk, tasks, progress);
     Timeline timeline = tasks.waitForResult(exchange.markReady());
     var _ = clock.takeMaxErrorNanos();
@@ -151,7 +155,8 @@ public final class LoadProcess {
         analyzer.finishCheck(),
         readCounter.buildCounts(),
         result.clientCpuSeconds(),
-        clockErrorNanos);
+        clockErrorNanos,
+        result.generator().finishSales());
   }
 
   private void verifyKeys(BulkOperations bulk, BitSet keys)

@@ -3,6 +3,7 @@ package dev.currant.bench.distributed;
 import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestCounts;
+import dev.currant.bench.measure.StockLedger;
 import dev.currant.history.HistoryReport;
 import dev.currant.history.ReadCounts;
 import java.util.List;
@@ -22,4 +23,5 @@ record ProcessResult(
     HistoryReport history,
     List<ReadCounts> readCounts,
     double cpuSeconds,
-    long clockErrorNanos) {}
+    long clockErrorNanos,
+    List<StockLedger.Part> checkouts) {}

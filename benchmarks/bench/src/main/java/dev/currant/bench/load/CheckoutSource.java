@@ -31,12 +31,14 @@ final class CheckoutSource {
   /** Each decrement in flight holds one permit. */
   private final Semaphore decrementPermits = new Semaphore(Integer.MAX_VALUE);
 
-  /** Writes the stock. */
-  CheckoutSource(Traffic traffic, RecordingClient setupClient) {
+  CheckoutSource(Traffic traffic, ClientSet clients) {
     this.traffic = traffic;
-    this.setupClient = setupClient;
+    this.setupClient = clients.getClient(clients.listRegionIndexes().getFirst());
     this.key = setupClient.createKey(traffic.computeStockKeyIndex());
     this.ledger = new StockLedger(traffic.stock());
+  }
+
+  void writeStock() {
     setupClient
         .createSession()
         .set(key, Integer.toString(traffic.stock()).getBytes(US_ASCII), SETUP_OPTIONS);
@@ -82,11 +84,15 @@ final class CheckoutSource {
                     .thenAccept(values -> ledger.recordRead(ceiling, parseCount(values[0]), true)));
   }
 
-  /** Waits for the decrements in flight, and compares their replies with the counter. */
-  StockLedger.Summary finishSale() {
+  /** Call it once, when no thread sends any more. */
+  void waitForDecrements() {
     decrementPermits.acquireUninterruptibly(Integer.MAX_VALUE);
+  }
+
+  /** Reads the counter. Call it after the decrements of all processes have ended. */
+  StockLedger.Part finishSale() {
     byte[] remaining = setupClient.createSession().get(key, SETUP_OPTIONS).getValue();
-    return ledger.summarizeSale(traffic.name(), parseCount(remaining));
+    return ledger.exportPart(traffic.name(), parseCount(remaining));
   }
 
   /** Returns whether a unit was sold. Rethrows any failure but {@code CONFLICT}. */

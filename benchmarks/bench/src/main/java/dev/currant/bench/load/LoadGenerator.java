@@ -4,6 +4,7 @@ import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
+import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.protocol.Limits;
 import java.util.ArrayList;
@@ -54,8 +55,25 @@ public final class LoadGenerator {
     threads.forEach(CompletableFuture::join);
   }
 
-  /** Checks each checkout's counter. Call it after {@link #stopTraffic}. */
-  public List<StockLedger.Summary> finishSales() {
-    return sources.stream().flatMap(TrafficSource::finishSale).toList();
+  /** Writes each checkout's counter. One process calls it, before any sends traffic. */
+  public static void writeStocks(Scenario scenario, ClientSet clients) {
+    for (Traffic traffic : scenario.listTraffic(Traffic.Kind.CHECKOUT)) {
+      new CheckoutSource(traffic, clients).writeStock();
+    }
+  }
+
+  /** Call it once, after {@link #stopTraffic}. */
+  public void waitForDecrements() {
+    sources.stream()
+        .flatMap(TrafficSource::streamCheckout)
+        .forEach(CheckoutSource::waitForDecrements);
+  }
+
+  /** Reads each checkout's counter. Call it after the decrements of all processes have ended. */
+  public List<StockLedger.Part> finishSales() {
+    return sources.stream()
+        .flatMap(TrafficSource::streamCheckout)
+        .map(CheckoutSource::finishSale)
+        .toList();
   }
 }

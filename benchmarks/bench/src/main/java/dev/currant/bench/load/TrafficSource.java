@@ -1,6 +1,5 @@
 package dev.currant.bench.load;
 
-import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
@@ -55,9 +54,7 @@ final class TrafficSource {
     this.clients = clients;
     this.tasks = tasks;
     this.checkout =
-        traffic.kind() == Traffic.Kind.CHECKOUT
-            ? new CheckoutSource(traffic, clients.getClient(clients.listRegionIndexes().getFirst()))
-            : null;
+        traffic.kind() == Traffic.Kind.CHECKOUT ? new CheckoutSource(traffic, clients) : null;
     this.nextSessionId = nextSessionId;
     this.readOptions =
         traffic.confidences().stream()
@@ -89,9 +86,8 @@ final class TrafficSource {
     }
   }
 
-  /** Returns the result of a checkout's check, once no thread sends any more. */
-  Stream<StockLedger.Summary> finishSale() {
-    return checkout == null ? Stream.empty() : Stream.of(checkout.finishSale());
+  Stream<CheckoutSource> streamCheckout() {
+    return Stream.ofNullable(checkout);
   }
 
   private void sendRead(

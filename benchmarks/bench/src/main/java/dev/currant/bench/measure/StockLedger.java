@@ -1,6 +1,8 @@
 package dev.currant.bench.measure;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Checks the decrements and reads of one stock counter. A request's {@code ceiling} is {@link
@@ -20,6 +22,21 @@ public final class StockLedger {
       long unknownCount,
       long remainingCount,
       long violationCount) {}
+
+  /**
+   * The replies that one load process has received.
+   *
+   * @param remainingCount the counter's value after the requests of all processes have ended
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are only serialized and merged.
+  public record Part(
+      String trafficName,
+      int stock,
+      int[] soldUnits,
+      long ceiling,
+      long unknownCount,
+      long violationCount,
+      long remainingCount) {}
 
   private final int stock;
   private final BitSet soldUnits = new BitSet();
@@ -60,17 +77,37 @@ public final class StockLedger {
     violationCount += value < 0 || value > (isCertain ? requestCeiling : stock) ? 1 : 0;
   }
 
-  /** {@code remainingCount} is the counter's value after all requests have ended. */
-  public synchronized Summary summarizeSale(String trafficName, long remainingCount) {
-    long soldCount = soldUnits.cardinality();
-    long excessCount = remainingCount - Math.min(ceiling, stock - soldCount);
-    long missingCount = stock - soldCount - unknownCount - remainingCount;
-    return new Summary(
+  public synchronized Part exportPart(String trafficName, long remainingCount) {
+    return new Part(
         trafficName,
+        stock,
+        soldUnits.stream().toArray(),
+        ceiling,
+        unknownCount,
+        violationCount,
+        remainingCount);
+  }
+
+  /** Checks the parts of all load processes against each other, and against the counter. */
+  public static Summary summarizeSale(List<Part> parts) {
+    int stock = parts.getFirst().stock();
+    long replyCount = parts.stream().mapToLong(part -> part.soldUnits().length).sum();
+    long soldCount =
+        parts.stream().flatMapToInt(part -> Arrays.stream(part.soldUnits())).distinct().count();
+    long unknownCount = parts.stream().mapToLong(Part::unknownCount).sum();
+    long ceiling = parts.stream().mapToLong(Part::ceiling).min().orElseThrow();
+    var remaining = parts.stream().mapToLong(Part::remainingCount).summaryStatistics();
+    long excessCount = remaining.getMax() - Math.min(ceiling, stock - soldCount);
+    long missingCount = stock - soldCount - unknownCount - remaining.getMin();
+    return new Summary(
+        parts.getFirst().trafficName(),
         stock,
         soldCount,
         unknownCount,
-        remainingCount,
-        violationCount + Math.max(0, excessCount) + Math.max(0, missingCount));
+        remaining.getMin(),
+        parts.stream().mapToLong(Part::violationCount).sum()
+            + (replyCount - soldCount)
+            + Math.max(0, excessCount)
+            + Math.max(0, missingCount));
   }
 }
