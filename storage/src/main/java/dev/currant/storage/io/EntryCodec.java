@@ -92,7 +92,8 @@ public final class EntryCodec {
     }
     boolean isReservation = (keyField & RESERVATION) != 0;
     if (isReservation && descriptor != Row.NO_VALUE) {
-      throw new CorruptDataException("reservation has a body with descriptor " + descriptor);
+      throw new CorruptDataException(
+          "entry is a reservation, but has the row descriptor " + descriptor);
     }
     byte[] key = new byte[keyLength];
     source.get(key);
