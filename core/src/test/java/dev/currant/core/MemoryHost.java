@@ -19,6 +19,7 @@ import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.protocol.ErrorCode;
@@ -159,6 +160,11 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   @Override
   public void installRow(Entry entry, HistoryUpdater historyUpdater) {
     rowInstallListener.run();
+    storeRow(entry);
+  }
+
+  /** Stores a row without the replica's knowledge, as if it had been on the disk at the start. */
+  void storeRow(Entry entry) {
     rows.merge(
         new String(entry.getKey(), ISO_8859_1),
         entry,
@@ -174,6 +180,13 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     Entry entry = rows.get(new String(keyBuffer, keyOffset, keyLength, ISO_8859_1));
     row.version = entry == null ? 0 : entry.getVersion();
+    row.setAttributes(entry == null ? RowAttributes.NONE : entry.getAttributes());
+    byte[] value = entry == null ? null : entry.getValue();
+    row.valueLength = Row.NO_VALUE;
+    if (value != null) {
+      System.arraycopy(
+          value, 0, row.reserveValue(value.length), row.getValueOffset(), value.length);
+    }
     row.cacheHandle = 0;
     rowReadListener.run();
     return true;

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class AsyncRead implements RequestCallback<ReadResult> {
   private static final long EXPIRY_POLL_NANOS = Times.MILLISECOND;
   private static final long REWRITE_POLL_NANOS = 5 * Times.MILLISECOND;
-  private static final int POLLS_PER_REWRITE_REQUEST = 20;
+  private static final long REWRITE_REQUEST_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+
+  /**
+   * A read that has waited for a rewrite polls after this fraction of its wait, at the earliest.
+   */
+  private static final int REWRITE_POLL_DIVISOR = 8;
 
   private final ReaderContext context;
   private final byte[] key;
@@ -36,7 +41,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   /** A row whose deadline is at most this clock may have expired before the read started. */
   private long startClock;
 
-  private int rewritePollCount;
+  private long nextRewriteRequestNanos = Times.DISTANT_PAST;
 
   /** The highest {@link WaitingRead.Permit#minVersion} so far. */
   private long minVersion;
@@ -214,15 +219,18 @@ final class AsyncRead implements RequestCallback<ReadResult> {
           () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
       return;
     }
-    if (rewritePollCount == 0) {
+    long nowNanos = context.shared.local.getNowNanos();
+    if (nextRewriteRequestNanos == Times.DISTANT_PAST) {
       result.refused = true;
       beginWait(WaitReason.EXPIRY);
     }
-    if (rewritePollCount++ % POLLS_PER_REWRITE_REQUEST == 0) {
+    if (nowNanos >= nextRewriteRequestNanos) {
+      nextRewriteRequestNanos = nowNanos + REWRITE_REQUEST_INTERVAL_NANOS;
       context.shared.expiryRequester.accept(key);
     }
     minVersion = Math.max(minVersion, result.row.version + 1);
-    long pollNanos = context.shared.local.getNowNanos() + REWRITE_POLL_NANOS;
+    long pollNanos =
+        nowNanos + Math.max(REWRITE_POLL_NANOS, (nowNanos - arrivalNanos) / REWRITE_POLL_DIVISOR);
     context.unsettledReads.addRead(
         () -> pollNanos, timeoutEndNanos, () -> readRow(onRead), this::failExpiryWait);
   }

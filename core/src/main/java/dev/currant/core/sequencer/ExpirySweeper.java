@@ -18,7 +18,9 @@ import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -44,11 +46,12 @@ public final class ExpirySweeper {
 
   private static final long SWEEP_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final int MAX_KEYS_PER_SWEEP = 64;
-  private static final long MAX_REWRITE_BYTES = 8 << 20;
-  private static final int OVERHEAD_BYTES_PER_REWRITE = 2048;
 
-  /** Limits how far the unknown sizes of uncached rows can exceed {@link #MAX_REWRITE_BYTES}. */
+  /** Limits how far the unknown sizes of uncached rows can exceed the {@link RewriteWindow}. */
   private static final int MAX_LOOKUP_COUNT = 32;
+
+  /** A waiting read repeats its request, so further ones are dropped. */
+  private static final int MAX_REQUESTED_KEY_COUNT = 16_384;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -59,7 +62,11 @@ public final class ExpirySweeper {
   private final DeadlineScan upcomingScan;
   private final DeadlineScan overdueScan;
   private final Set<ByteBuffer> keysBeingDeleted = new HashSet<>();
-  private long rewriteBytes;
+
+  /** The overdue keys for which reads wait, in order of request. */
+  private final SequencedSet<ByteBuffer> requestedKeys = new LinkedHashSet<>();
+
+  private final RewriteWindow window = new RewriteWindow();
   private int lookupCount;
   private long nextSweepNanos = Times.DISTANT_PAST;
   private long expiredCount;
@@ -93,7 +100,14 @@ public final class ExpirySweeper {
 
   /** Requests the tombstone of an overdue row, for which a read waits. Thread-safe. */
   public void requestExpiry(byte[] key) {
-    local.executeUnlessStopped(() -> startDeletion(key));
+    ByteBuffer wrappedKey = ByteBuffer.wrap(key);
+    local.executeUnlessStopped(
+        () -> {
+          if (requestedKeys.size() < MAX_REQUESTED_KEY_COUNT
+              && !keysBeingDeleted.contains(wrappedKey)) {
+            requestedKeys.add(wrappedKey);
+          }
+        });
   }
 
   /** Returns how many overdue rows this replica has had rewritten. */
@@ -125,10 +139,14 @@ public final class ExpirySweeper {
             nowNanos);
       }
       for (int count = 0; count < MAX_KEYS_PER_SWEEP; count++) {
-        if (!(isSequencer ? tryStartRewrite(clock, nowNanos) : tryDropDeadline(clock))) {
+        if (!tryStartRequestedDeletion()
+            && !(isSequencer ? tryStartRewrite(clock, nowNanos) : tryDropDeadline(clock))) {
           break;
         }
       }
+    }
+    if (!requestedKeys.isEmpty()) {
+      return nextSweepNanos;
     }
     long firstClock = Math.min(finalizations.getFirstClock(), deletions.getFirstClock());
     if (firstClock == Long.MAX_VALUE) {
@@ -139,11 +157,23 @@ public final class ExpirySweeper {
     return Math.max(nextSweepNanos, nowNanos + dueClock - clock);
   }
 
+  private boolean tryStartRequestedDeletion() {
+    if (requestedKeys.isEmpty() || !hasRewriteCapacity()) {
+      return false;
+    }
+    startDeletion(requestedKeys.removeFirst().array());
+    return true;
+  }
+
+  private boolean hasRewriteCapacity() {
+    return !window.isFull() && lookupCount < MAX_LOOKUP_COUNT;
+  }
+
   /** Finalizations come first, because reads wait for a late one. */
   private boolean tryStartRewrite(long clock, long nowNanos) {
     if (finalizations.getFirstClock() <= clock) {
       deletions.addDeadline(finalizations.removeFirst());
-    } else if (rewriteBytes >= MAX_REWRITE_BYTES || lookupCount >= MAX_LOOKUP_COUNT) {
+    } else if (!hasRewriteCapacity()) {
       return false;
     } else if (finalizations.getFirstClock() <= clock + computeLeadNanos(peers, nowNanos)) {
       new Rewrite(finalizations.removeFirst().key(), /* isDeletion= */ false).lookUpRow();
@@ -174,7 +204,8 @@ public final class ExpirySweeper {
   private final class Rewrite implements RequestCallback<List<UpdateReply>> {
     private final byte[] key;
     private final boolean isDeletion;
-    private int sizeBytes;
+    private int valueBytes;
+    private long onTimeEndNanos;
 
     Rewrite(byte[] key, boolean isDeletion) {
       this.key = key;
@@ -200,25 +231,27 @@ public final class ExpirySweeper {
         releaseResources();
         return;
       }
-      sizeBytes = OVERHEAD_BYTES_PER_REWRITE + row.valueLength;
-      rewriteBytes += sizeBytes;
+      valueBytes = row.valueLength;
+      onTimeEndNanos = nowNanos + computeLeadNanos(peers, nowNanos);
+      window.addRewrite(valueBytes);
       updates.submitUpdates(key, List.of(), new RequestOptions(), this);
     }
 
     @Override
     public void onSuccess(List<UpdateReply> replies) {
       expiredCount += isDeletion ? 1 : 0;
+      window.removeRewrite(valueBytes, local.getNowNanos() <= onTimeEndNanos);
       releaseResources();
     }
 
     /** After a failed deletion, the scan of overdue rows finds the key again. */
     @Override
     public void onFailure(ErrorCode code, String message) {
+      window.removeRewrite(valueBytes, /* isOnTime= */ false);
       releaseResources();
     }
 
     private void releaseResources() {
-      rewriteBytes -= sizeBytes;
       if (isDeletion) {
         keysBeingDeleted.remove(ByteBuffer.wrap(key));
       }
