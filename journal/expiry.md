@@ -25,7 +25,7 @@ So the sequencer rewrites the row 90 ms plus three round trips early, with a *fi
 
 It must be above the row's version `t`, or a session could not tell that it went backwards. It must not be above any write that replaces the row.
 The deadline itself fails: a plain write stamped between `t` and the deadline can commit late. The unused replica index 6 fails for a write in the same 8 ns tick. `t + 1` is never above a later write.
-It can equal one: the next voter's write of the same key in the same tick. `IFVERSION` could then take that write for the expiry. That needs two stamps of one key within 1 ns, and is not handled.
+It could equal one, the next voter's write in the same tick, so results and writes use different ticks ([bug 1090](bug-1090-expired-version-equals-a-write.md)).
 
 ### The instant of expiry
 

@@ -48,7 +48,7 @@ public final class Versions {
 
   /**
    * Returns the version of a key whose row, at {@code version}, has passed its final deadline. No
-   * write that replaces the row has a lower version, and the result is no purge bound.
+   * write that replaces the row has that version or a lower one, and the result is no purge bound.
    */
   public static long computeExpiredVersion(long version) {
     return version + 1;

@@ -16,6 +16,7 @@ import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class WriteCoordinator {
 
   /**
    * The stamps of bulk writes start at most this far below the reserved clock, which leaves room
-   * for 125,000. The floor of a write that has waited is older, and a purge may have passed it.
+   * for 60,000 rows. The floor of a write that has waited is older, and a purge may have passed it.
    */
   private static final long STAMP_RANGE_NANOS = MILLISECOND;
 
@@ -327,7 +328,9 @@ public final class WriteCoordinator {
     if (write.afterClock <= clock) {
       floor = Math.max(floor, write.afterClock);
     }
-    return local.clock.takeStamp(floor) | local.config.replicaIndex();
+    return StampZones.alignStamp(
+            local.clock.takeStamp(floor), Objects.requireNonNull(write.content))
+        | local.config.replicaIndex();
   }
 
   private void stampWrite(WriteRequest write, long nowNanos) {

@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.spi.Entry;
 import dev.currant.core.update.Expiry;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -24,24 +22,24 @@ class ExpiryTest {
 
   @Test
   void readsAcrossTheDeadlineWaitOnlyForTheClockError() {
-    long deadlineClock = setWithTtl(1000);
-    runUntilClock(deadlineClock - 10 * MILLISECOND);
+    long deadlineClock = counter.setWithTtl(5, 1000);
+    counter.runUntilClock(deadlineClock - 10 * MILLISECOND);
     List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
     for (int millis = 0; millis < 30; millis++) {
-      reads.add(startPlainRead(millis % 3));
+      reads.add(counter.startPlainRead(millis % 3));
       shard.runFor(1);
       assertThat(reads.subList(0, Math.max(0, millis - 7))).allMatch(CompletableFuture::isDone);
     }
     assertThat(reads.subList(0, 5)).allMatch(read -> read.join().row.copyValue() != null);
     assertThat(reads.subList(12, 22)).allMatch(read -> read.join().row.copyValue() == null);
-    assertThat(getRow(0).getValue()).as("the tombstone is still in flight").isNotNull();
+    assertThat(counter.getRow(0).getValue()).as("the tombstone is still in flight").isNotNull();
     assertThat(reads.get(12).join().row.version).isGreaterThan(reads.getFirst().join().row.version);
   }
 
   @Test
   void updateOfAFinalRowWaitsForTheDeadline() {
-    long deadlineClock = setWithTtl(1000);
-    shard.runStepwiseUntil(() -> getRow(0).getAttributes().isDeadlineFinal());
+    long deadlineClock = counter.setWithTtl(5, 1000);
+    shard.runStepwiseUntil(() -> counter.getRow(0).getAttributes().isDeadlineFinal());
     UpdateReply reply = shard.awaitSuccess(counter.startIncrement(0, 1, new RequestOptions()));
     assertThat(reply.number()).isOne();
     assertThat(reply.version()).isGreaterThan(deadlineClock);
@@ -49,7 +47,7 @@ class ExpiryTest {
 
   @Test
   void keyThatIsPersistedBeforeTheRewriteStays() {
-    runUntilClock(setWithTtl(1000) - 450 * MILLISECOND);
+    counter.runUntilClock(counter.setWithTtl(5, 1000) - 450 * MILLISECOND);
     shard.awaitSuccess(
         counter.startUpdates(
             2, List.of(new Update.Expire(Expiry.NONE, 0, false)), new RequestOptions()));
@@ -59,52 +57,23 @@ class ExpiryTest {
 
   @Test
   void readExpiresTheKeyIfTheSequencerDiesBeforeItsRewrite() {
-    long deadlineClock = setWithTtl(1000);
-    runUntilClock(deadlineClock - 260 * MILLISECOND);
+    long deadlineClock = counter.setWithTtl(5, 1000);
+    counter.runUntilClock(deadlineClock - 260 * MILLISECOND);
     shard.killNode(SEQUENCER_INDEX, /* downMillis= */ 5000);
-    runUntilClock(deadlineClock);
-    assertThat(getRow(2).getAttributes().isDeadlineFinal()).isFalse();
-    assertThat(shard.awaitSuccess(startPlainRead(2)).row.copyValue()).isNull();
+    counter.runUntilClock(deadlineClock);
+    assertThat(counter.getRow(2).getAttributes().isDeadlineFinal()).isFalse();
+    assertThat(shard.awaitSuccess(counter.startPlainRead(2)).row.copyValue()).isNull();
   }
 
   @Test
   void keyThatExpiresWhileAllNodesAreDownIsDeletedWithoutARead() {
-    setWithTtl(1000);
+    counter.setWithTtl(5, 1000);
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
       shard.killNode(nodeIndex, /* downMillis= */ 2000);
     }
     shard.runFor(2000);
     shard.runUntilServing();
-    shard.runUntil(() -> getRow(0).getValue() == null && getRow(2).getValue() == null);
-  }
-
-  /** Returns the deadline. */
-  private long setWithTtl(long ttlMillis) {
-    RequestOptions options = new RequestOptions();
-    options.ttlMillis = ttlMillis;
-    shard.awaitSuccess(shard.startWrite(0, 0, ScriptedCounter.formatValue(5), options));
-    return getRow(0).getAttributes().getDeadlineClock();
-  }
-
-  /** Reads keep the shard from becoming idle. */
-  private void runUntilClock(long clock) {
-    for (int count = 0; shard.getReplica(0).getShardClock() < clock; count++) {
-      if (shard.getNode(count % 3).isServing()) {
-        var _ = startPlainRead(count % 3);
-      }
-      shard.runFor(1);
-    }
-  }
-
-  private CompletableFuture<ReadResult> startPlainRead(int nodeIndex) {
-    RequestOptions options = new RequestOptions();
-    options.confidence = 1;
-    options.tokenless = true;
-    return shard.startRead(nodeIndex, 0, shard.getProcess(nodeIndex).getReplicaThread(), options);
-  }
-
-  private Entry getRow(int nodeIndex) {
-    return Objects.requireNonNull(
-        shard.getProcess(nodeIndex).getStorage().getRowStore().getVisibleRows().getRow(0));
+    shard.runUntil(
+        () -> counter.getRow(0).getValue() == null && counter.getRow(2).getValue() == null);
   }
 }

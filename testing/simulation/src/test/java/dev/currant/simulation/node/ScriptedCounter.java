@@ -3,11 +3,14 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Key 0 of a {@link ScriptedShard}, as a counter that cannot become negative. */
@@ -72,6 +75,36 @@ record ScriptedCounter(ScriptedShard shard) {
             .row
             .copyValue();
     return value == null ? 0 : Long.parseLong(new String(value, US_ASCII));
+  }
+
+  /** Returns the deadline. */
+  long setWithTtl(long value, long ttlMillis) {
+    RequestOptions options = new RequestOptions();
+    options.ttlMillis = ttlMillis;
+    shard.awaitSuccess(shard.startWrite(0, 0, formatValue(value), options));
+    return getRow(0).getAttributes().getDeadlineClock();
+  }
+
+  /** Reads keep the shard from becoming idle. */
+  void runUntilClock(long clock) {
+    for (int count = 0; shard.getReplica(0).getShardClock() < clock; count++) {
+      if (shard.getNode(count % 3).isServing()) {
+        var _ = startPlainRead(count % 3);
+      }
+      shard.runFor(1);
+    }
+  }
+
+  CompletableFuture<ReadResult> startPlainRead(int nodeIndex) {
+    RequestOptions options = new RequestOptions();
+    options.confidence = 1;
+    options.tokenless = true;
+    return shard.startRead(nodeIndex, 0, shard.getProcess(nodeIndex).getReplicaThread(), options);
+  }
+
+  Entry getRow(int nodeIndex) {
+    return Objects.requireNonNull(
+        shard.getProcess(nodeIndex).getStorage().getRowStore().getVisibleRows().getRow(0));
   }
 
   long getStatusNumber(int nodeIndex, String name) {
