@@ -32,6 +32,7 @@ final class TrafficSource {
 
   private final Traffic traffic;
   private final @Nullable CheckoutSource checkout;
+  private final ExpirySource expiry;
   private final int trafficIndex;
   private final ClientSet clients;
   private final TaskGroup tasks;
@@ -53,6 +54,7 @@ final class TrafficSource {
     this.trafficIndex = trafficIndex;
     this.clients = clients;
     this.tasks = tasks;
+    this.expiry = new ExpirySource(traffic);
     this.checkout =
         traffic.kind() == Traffic.Kind.CHECKOUT ? new CheckoutSource(traffic, clients) : null;
     this.nextSessionId = nextSessionId;
@@ -98,6 +100,9 @@ final class TrafficSource {
           options,
           scheduledNanos,
           (call, keyIndex) -> client.sendRead(call, new int[] {keyIndex}, readMode));
+    } else if (traffic.kind() == Traffic.Kind.EXPIRY) {
+      var call = client.createCall(traffic.client(), options, trafficIndex, scheduledNanos);
+      tasks.watchFuture(expiry.sendRead(client, call, keyIndexes[0]));
     } else {
       var call = client.createCall(traffic.client(), options, trafficIndex, scheduledNanos);
       tasks.watchFuture(
@@ -123,6 +128,7 @@ final class TrafficSource {
                 (sessionCall, keyIndex) -> client.sendWrite(sessionCall, keyIndex, isDelete));
         case CHECKOUT ->
             tasks.watchFuture(Objects.requireNonNull(checkout).sendDecrement(client, call));
+        case EXPIRY -> tasks.watchFuture(expiry.sendWrite(client, call));
         case REPRICE, FOLLOWERS -> sendSequentialWrite(client, call, isDelete, random);
         case STANDARD, SALE, BULK, IMPORT ->
             tasks.watchFuture(client.sendWrite(call, keys.getAsInt(), isDelete));
@@ -185,7 +191,9 @@ final class TrafficSource {
   }
 
   private KeyDistribution getDistribution() {
-    return traffic.kind() == Traffic.Kind.STANDARD ? KeyDistribution.ZIPF : KeyDistribution.UNIFORM;
+    return (traffic.kind() == Traffic.Kind.STANDARD || traffic.kind() == Traffic.Kind.EXPIRY)
+        ? KeyDistribution.ZIPF
+        : KeyDistribution.UNIFORM;
   }
 
   private IntSupplier offsetRanks(IntSupplier ranks) {

@@ -36,6 +36,8 @@ public record Traffic(
     SALE,
     /** Reads and decrements of one stock counter, which has its own check. */
     CHECKOUT,
+    /** Writes the keys in turn, each with a TTL of 2 s, beside Zipf 0.99 reads. */
+    EXPIRY,
     /** One write of each key in the range, in order. */
     REPRICE,
     /** Like {@link #REPRICE}, and each acknowledgement triggers a read of its key. */

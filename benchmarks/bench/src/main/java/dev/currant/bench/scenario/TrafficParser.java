@@ -67,6 +67,7 @@ final class TrafficParser {
     boolean needsOptions =
         isBulk
             || kind == Traffic.Kind.SESSIONS
+            || kind == Traffic.Kind.EXPIRY
             || isQuorum
             || (hasReads && !confidences.equals(PLAIN_CONFIDENCES));
     return new Traffic(
