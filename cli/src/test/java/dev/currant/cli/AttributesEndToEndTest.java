@@ -2,18 +2,27 @@ package dev.currant.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.Expiry;
+import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Update;
 import dev.currant.cluster.process.Polling;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.ReadPath;
+import dev.currant.transfer.ImportJob;
+import dev.currant.transfer.Importer;
+import dev.currant.transfer.JobInput;
+import dev.currant.transfer.PurgedKeyPolicy;
+import dev.currant.transfer.TransferRuntime;
+import dev.currant.transfer.WriteMode;
+import dev.currant.transfer.format.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +30,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -128,6 +139,18 @@ class AttributesEndToEndTest {
   }
 
   @Test
+  void readReportsTheWriteVersionOfAnExpiredKey() throws IOException {
+    long version = client.set("ends", "v", Expiry.createRelative(Duration.ofMillis(100))).version();
+    RequestOptions options = OPTIONS.withWriteVersion(true);
+    Polling.waitUntil(() -> client.get("ends", options).getValue() == null, TestCluster.TIMEOUT);
+
+    ReadResult result = client.get("ends", options);
+    assertThat(result.getWriteVersion()).isEqualTo(version).isLessThan(result.getVersion());
+    assertThat(client.getExpiry("ends")).isEmpty();
+    assertThat(client.get("hash", options).getFields()).hasSize(2);
+  }
+
+  @Test
   void nearCacheHoldsAHashWithADeadline() throws IOException {
     try (CurrantClient cached =
         CurrantClient.connect(
@@ -139,6 +162,61 @@ class AttributesEndToEndTest {
       assertThat(cached.getStatistics().nearCacheHitCount()).isPositive();
       assertThat(cached.get("hash").getFields()).containsEntry("größe", "v");
     }
+  }
+
+  /** Bug 1070. */
+  @Test
+  void resumedImportReplacesValuesThatExpiredSinceItsInterruption() throws Exception {
+    List<String> keys = List.of("plain", "expired", "deleted live", "expired live");
+    Expiry soon = Expiry.createRelative(Duration.ofSeconds(2));
+    client.set("expired", "old", soon);
+    client.set("deleted live", "old", soon);
+    assertThatThrownBy(() -> importKeys(keys, /* interruptsSleep= */ true))
+        .isInstanceOf(InterruptedException.class);
+    client.delete("deleted live", OPTIONS);
+    client.set("expired live", "live", soon);
+    Polling.waitUntil(
+        () -> client.get("expired live", OPTIONS).getValue() == null, TestCluster.TIMEOUT);
+
+    Importer.Summary summary = importKeys(keys, /* interruptsSleep= */ false);
+
+    assertThat(scanRows())
+        .containsEntry("expired", " [118]")
+        .doesNotContainKeys("deleted live", "expired live");
+    assertThat(summary.supersededRowCount()).isEqualTo(2);
+  }
+
+  /**
+   * Starts or resumes one job at one row per second. The sleeps return at once, so the second is
+   * the first that is longer.
+   */
+  private Importer.Summary importKeys(List<String> keys, boolean interruptsSleep) throws Exception {
+    TransferRuntime runtime =
+        new TransferRuntime() {
+          @Override
+          public long getMonotonicNanos() {
+            return System.nanoTime();
+          }
+
+          @Override
+          public void sleepNanos(long durationNanos) throws InterruptedException {
+            if (interruptsSleep && durationNanos > Duration.ofSeconds(1).toNanos()) {
+              throw new InterruptedException();
+            }
+          }
+
+          @Override
+          public boolean allowsReadAhead() {
+            return false;
+          }
+        };
+    ImportJob job = ImportJob.openJob(client, runtime, JobInput.describePipe(VALUE, "test"), false);
+    Iterator<Row> rows =
+        keys.stream().map(key -> new Row(key.getBytes(ISO_8859_1), VALUE)).iterator();
+    Importer.Options options =
+        new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 1, false);
+    return new Importer(client, runtime, job, options)
+        .importRows(() -> rows.hasNext() ? rows.next() : null);
   }
 
   private void loadFile(String command, Path file) throws IOException {

@@ -15,6 +15,7 @@ public final class ReadResult {
   private final byte @Nullable [] value;
   private final boolean isHash;
   private final long version;
+  private final long writeVersion;
   private final double confidence;
   private final ReadPath path;
 
@@ -26,6 +27,18 @@ public final class ReadResult {
   /** Takes ownership of {@code value}, which for a hash has the form of {@link HashCodec}. */
   public ReadResult(
       byte @Nullable [] value, boolean isHash, long version, double confidence, ReadPath path) {
+    this(value, isHash, version, version, confidence, path);
+  }
+
+  /** As above, for a key whose {@code writeVersion} may be below its {@code version}. */
+  public ReadResult(
+      byte @Nullable [] value,
+      boolean isHash,
+      long version,
+      long writeVersion,
+      double confidence,
+      ReadPath path) {
+    this.writeVersion = writeVersion;
     this.isHash = isHash;
     this.value = value;
     this.version = version;
@@ -93,6 +106,15 @@ public final class ReadResult {
    */
   public long getVersion() {
     return version;
+  }
+
+  /**
+   * Returns the version of the key's last write, delete or update by a client. An expiry, or the
+   * recovery from an interrupted update, raises only {@link #getVersion}. Without {@link
+   * RequestOptions#withWriteVersion}, the result may be {@link #getVersion} instead.
+   */
+  public long getWriteVersion() {
+    return writeVersion;
   }
 
   /** Returns the confidence reached, which is never below the requested one. */

@@ -6,14 +6,17 @@ import java.time.Duration;
 /** Options of one call. Immutable: build each combination once and reuse it. */
 public final class RequestOptions {
   /** Confidence 0.999, no forced quorum, and a deadline of one second. */
-  public static final RequestOptions DEFAULT = new RequestOptions(0.999, false, false, 1000);
+  public static final RequestOptions DEFAULT = new RequestOptions(0.999, false, false, false, 1000);
 
   private final double confidence;
   private final boolean quorum;
   private final boolean bulk;
+  private final boolean writeVersion;
   private final int deadlineMillis;
 
-  private RequestOptions(double confidence, boolean quorum, boolean bulk, int deadlineMillis) {
+  private RequestOptions(
+      double confidence, boolean quorum, boolean bulk, boolean writeVersion, int deadlineMillis) {
+    this.writeVersion = writeVersion;
     this.bulk = bulk;
     this.confidence = confidence;
     this.quorum = quorum;
@@ -25,12 +28,12 @@ public final class RequestOptions {
     if (!(newConfidence >= 0 && newConfidence <= 1)) {
       throw new IllegalArgumentException("confidence must be from 0 to 1: " + newConfidence);
     }
-    return new RequestOptions(newConfidence, quorum, bulk, deadlineMillis);
+    return new RequestOptions(newConfidence, quorum, bulk, writeVersion, deadlineMillis);
   }
 
   /** Makes reads consult N-W+1 replicas regardless of the gate. */
   public RequestOptions withQuorum(boolean newQuorum) {
-    return new RequestOptions(confidence, newQuorum, bulk, deadlineMillis);
+    return new RequestOptions(confidence, newQuorum, bulk, writeVersion, deadlineMillis);
   }
 
   /**
@@ -38,7 +41,12 @@ public final class RequestOptions {
    * waited for half its deadline.
    */
   public RequestOptions withBulk(boolean newBulk) {
-    return new RequestOptions(confidence, quorum, newBulk, deadlineMillis);
+    return new RequestOptions(confidence, quorum, newBulk, writeVersion, deadlineMillis);
+  }
+
+  /** Makes reads fetch {@link ReadResult#getWriteVersion}. They then bypass the near cache. */
+  public RequestOptions withWriteVersion(boolean newWriteVersion) {
+    return new RequestOptions(confidence, quorum, bulk, newWriteVersion, deadlineMillis);
   }
 
   /** Sets the time limit of the whole call, including failover. */
@@ -48,7 +56,7 @@ public final class RequestOptions {
       throw new IllegalArgumentException(
           "deadline must be from 1 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + deadline);
     }
-    return new RequestOptions(confidence, quorum, bulk, (int) deadline.toMillis());
+    return new RequestOptions(confidence, quorum, bulk, writeVersion, (int) deadline.toMillis());
   }
 
   public double getConfidence() {
@@ -61,6 +69,10 @@ public final class RequestOptions {
 
   public boolean isBulk() {
     return bulk;
+  }
+
+  public boolean fetchesWriteVersion() {
+    return writeVersion;
   }
 
   public int getDeadlineMillis() {

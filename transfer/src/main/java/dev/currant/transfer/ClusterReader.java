@@ -33,8 +33,11 @@ final class ClusterReader {
   /** The stored values of one batch must fit into the heap, whatever the size of the rows. */
   private static final int MAX_BATCH_KEY_COUNT = 250;
 
-  /** What a row's key holds. {@code equalsRow} compares the values. */
-  record KeyState(long version, boolean hasValue, boolean equalsRow) {}
+  /**
+   * What a row's key holds. {@code equalsRow} compares the values. For {@code writeVersion}, see
+   * {@link ReadResult#getWriteVersion}.
+   */
+  record KeyState(long version, long writeVersion, boolean hasValue, boolean equalsRow) {}
 
   @FunctionalInterface
   interface PageVisitor {
@@ -90,7 +93,7 @@ final class ClusterReader {
 
   /** As {@link #readKeys(List)}, but also finds committed writes that were never acknowledged. */
   List<KeyState> readKeysByQuorum(List<Row> rows) throws IOException, InterruptedException {
-    return readBatches(rows, OPTIONS.withQuorum(true));
+    return readBatches(rows, OPTIONS.withQuorum(true).withWriteVersion(true));
   }
 
   private List<KeyState> readBatches(List<Row> rows, RequestOptions options)
@@ -134,7 +137,8 @@ final class ClusterReader {
               : !row.attributes().isDeleted()
                   && result.isHash() == row.attributes().isHash()
                   && Arrays.equals(value, row.value());
-      states.add(new KeyState(result.getVersion(), value != null, equalsRow));
+      states.add(
+          new KeyState(result.getVersion(), result.getWriteVersion(), value != null, equalsRow));
     }
     return states;
   }

@@ -167,7 +167,8 @@ final class RowSender {
 
   /** Decides on a row that may have been sent in this segment, and counts it if it is left out. */
   private boolean requiresWrite(Row row, KeyState current, long bound) {
-    long version = current.version();
+    // An expiry is no write. But a backfill's version is too low to replace its result.
+    long version = mode == WriteMode.BACKFILL ? current.version() : current.writeVersion();
     // A backfilled value proves that no ordinary write or delete of its key is committed.
     if (Versions.getStamp(version) <= bound
         || (Versions.isBackfill(version) && mode != WriteMode.BACKFILL)) {

@@ -39,9 +39,16 @@ final class ConditionalWrites {
 
     @Override
     public void onSuccess(ReadResult result) {
-      passed = result.row.version <= request.maxReplacedVersion;
-      if (!passed) {
+      if (result.row.version <= request.maxReplacedVersion) {
+        passed = true;
+      } else if (result.row.getWriteVersion() > request.maxReplacedVersion
+          || Versions.isBackfill(row.getVersion())) {
+        // A backfill's version is below that of every rewrite.
         request.reportFailure(ErrorCode.ERR, ErrorDetails.MAX_VERSION_EXCEEDED);
+      } else if (result.row.version > row.getVersion()) {
+        request.reportFailure(ErrorCode.UNAVAILABLE, "a rewrite of the key overtook the write");
+      } else {
+        passed = true;
       }
     }
 

@@ -71,9 +71,7 @@ public class Row {
             getDeadlineMillis(),
             isDeadlineFinal(),
             getSequence(),
-            (headerFlags & RowHeader.REWRITE) == 0
-                ? RowAttributes.NO_ORIGINAL_VERSION
-                : originalVersion);
+            getOriginalVersion());
   }
 
   public final boolean isPlain() {
@@ -103,6 +101,18 @@ public class Row {
   /** See {@link RowAttributes#getDeadlineClock}. */
   public final long getDeadlineClock() {
     return RowAttributes.convertToClock(getDeadlineMillis());
+  }
+
+  /** See {@link RowAttributes#originalVersion}. */
+  public final long getOriginalVersion() {
+    return (headerFlags & RowHeader.REWRITE) == 0
+        ? RowAttributes.NO_ORIGINAL_VERSION
+        : originalVersion;
+  }
+
+  /** Returns the version of the key's last write or update by a client, which no rewrite raises. */
+  public final long getWriteVersion() {
+    return (headerFlags & RowHeader.REWRITE) == 0 ? version : originalVersion;
   }
 
   public final long getSequence() {
@@ -147,9 +157,10 @@ public class Row {
 
   /** Turns a row that has passed its final deadline into the tombstone that reads report. */
   public final void markExpired() {
+    originalVersion = getWriteVersion();
     version = Versions.computeExpiredVersion(version);
     valueLength = NO_VALUE;
-    headerFlags &= RowHeader.RESULT | RowHeader.HAS_SEQUENCE;
+    headerFlags = (headerFlags & (RowHeader.RESULT | RowHeader.HAS_SEQUENCE)) | RowHeader.REWRITE;
   }
 
   /** Returns a copy. The value must not be omitted. */

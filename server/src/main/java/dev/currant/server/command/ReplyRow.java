@@ -55,7 +55,7 @@ final class ReplyRow extends Row {
   /** Leaves the accepted row's item in the writer, up to the end of its value. */
   void completeItem() {
     if (copiesToReply && valueLength != NO_VALUE && !isValueOmitted()) {
-      if (query.showsStoredValue(isHash(), getDeadlineMillis())) {
+      if (query.showsStoredValue(isHash(), getDeadlineMillis(), getOriginalVersion())) {
         return;
       }
       System.arraycopy(
@@ -63,7 +63,8 @@ final class ReplyRow extends Row {
     }
 
     discardItem();
-    query.writeItem(writer, valueBuffer, valueLength, isHash(), getDeadlineMillis());
+    query.writeItem(
+        writer, valueBuffer, valueLength, isHash(), getDeadlineMillis(), getOriginalVersion());
   }
 
   void discardItem() {

@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
@@ -22,6 +23,10 @@ final class Outcome {
 
   final boolean isHash;
   final long deadlineMillis;
+
+  /** See {@link RowAttributes#originalVersion}. */
+  final long originalVersion;
+
   final int confidenceBillionths;
   final ReadPath path;
 
@@ -41,6 +46,7 @@ final class Outcome {
     this.valueLength = Row.NO_VALUE;
     this.isHash = false;
     this.deadlineMillis = KeyState.NO_DEADLINE;
+    this.originalVersion = RowAttributes.NO_ORIGINAL_VERSION;
     this.confidenceBillionths = 0;
     this.path = ReadPath.QUORUM;
   }
@@ -52,6 +58,7 @@ final class Outcome {
       int valueLength,
       boolean isHash,
       long deadlineMillis,
+      long originalVersion,
       int confidenceBillionths,
       ReadPath path) {
     this.errorCode = null;
@@ -62,6 +69,7 @@ final class Outcome {
     this.valueLength = valueLength;
     this.isHash = isHash;
     this.deadlineMillis = deadlineMillis;
+    this.originalVersion = originalVersion;
     this.confidenceBillionths = confidenceBillionths;
     this.path = path;
   }
@@ -78,6 +86,7 @@ final class Outcome {
         row.valueLength,
         row.isHash(),
         row.getDeadlineMillis(),
+        row.getOriginalVersion(),
         confidenceBillionths,
         path);
   }
@@ -95,7 +104,15 @@ final class Outcome {
   }
 
   Outcome copyWithConfidence(int newBillionths, ReadPath newPath) {
-    return new Outcome(version, value, valueLength, isHash, deadlineMillis, newBillionths, newPath);
+    return new Outcome(
+        version,
+        value,
+        valueLength,
+        isHash,
+        deadlineMillis,
+        originalVersion,
+        newBillionths,
+        newPath);
   }
 
   boolean isValueOmitted() {

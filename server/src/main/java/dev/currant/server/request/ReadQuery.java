@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
@@ -49,8 +50,11 @@ public final class ReadQuery {
   }
 
   /** Returns whether a format that shows strings shows such a row as one bulk string. */
-  public boolean showsStoredValue(boolean isHash, long deadlineMillis) {
-    return !isHash && (deadlineMillis == KeyState.NO_DEADLINE || !withAttributes);
+  public boolean showsStoredValue(boolean isHash, long deadlineMillis, long originalVersion) {
+    return !isHash
+        && (!withAttributes
+            || (deadlineMillis == KeyState.NO_DEADLINE
+                && originalVersion == RowAttributes.NO_ORIGINAL_VERSION));
   }
 
   /**
@@ -60,7 +64,12 @@ public final class ReadQuery {
    * @param length the value's length, or {@link Row#NO_VALUE}
    */
   public void writeItem(
-      RespWriter writer, byte[] buffer, int length, boolean isHash, long deadlineMillis) {
+      RespWriter writer,
+      byte[] buffer,
+      int length,
+      boolean isHash,
+      long deadlineMillis,
+      long originalVersion) {
     boolean exists = length != Row.NO_VALUE;
     if (exists && !format.acceptsType(isHash)) {
       writer.writeError(ErrorCode.WRONGTYPE, UpdateReply.Status.WRONG_TYPE.formatError(0));
@@ -82,11 +91,17 @@ public final class ReadQuery {
       case TTL, PTTL -> writer.writeInteger(exists ? computeTtl(deadlineMillis) : MISSING_KEY_TTL);
       case GET, MGET -> writeString(writer, buffer, isHash ? Row.NO_VALUE : length);
       case CGET, CMGET -> {
-        if (exists && withAttributes && !showsStoredValue(isHash, deadlineMillis)) {
-          writer.writeArrayHeader(3);
+        boolean isRewrite = originalVersion != RowAttributes.NO_ORIGINAL_VERSION;
+        if (withAttributes
+            && (exists || isRewrite)
+            && !showsStoredValue(isHash, deadlineMillis, originalVersion)) {
+          writer.writeArrayHeader(isRewrite ? 4 : 3);
           writeString(writer, buffer, length);
           writer.writeInteger(isHash ? 1 : 0);
           writer.writeInteger(deadlineMillis);
+          if (isRewrite) {
+            writer.writeInteger(originalVersion);
+          }
         } else if (exists && isHash) {
           HashReplies hash = new HashReplies(writer, buffer, length);
           writer.writeArrayHeader(2 * hash.countFields());

@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.update.Expiry;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateCodec;
@@ -459,7 +460,11 @@ final class RemoteCalls {
     ReadPath path = parsePath(item.getElement(3).getText());
     boolean isHash = false;
     long deadlineMillis = KeyState.NO_DEADLINE;
+    long originalVersion = RowAttributes.NO_ORIGINAL_VERSION;
     if (value.isArray()) {
+      if (value.getElements().size() > 3) {
+        originalVersion = Long.parseLong(value.getElement(3).getText());
+      }
       isHash = value.getElement(1).getText().equals("1");
       deadlineMillis = Long.parseLong(value.getElement(2).getText());
       value = value.getElement(0);
@@ -470,7 +475,8 @@ final class RemoteCalls {
         bytes != null
             ? bytes.length
             : value.isNil() ? Row.NO_VALUE : Integer.parseInt(value.getText());
-    return new Outcome(version, bytes, length, isHash, deadlineMillis, billionths, path);
+    return new Outcome(
+        version, bytes, length, isHash, deadlineMillis, originalVersion, billionths, path);
   }
 
   static long parseVersion(Reply reply) {

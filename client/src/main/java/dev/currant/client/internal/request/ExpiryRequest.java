@@ -40,10 +40,13 @@ public final class ExpiryRequest extends SingleKeyRequest<Optional<Instant>> {
     reader.expectArray(5);
     long deadlineMillis = 0;
     if (reader.peekType() == '*') {
-      reader.expectArray(3);
+      boolean hasWriteVersion = reader.readArrayLength() == 4;
       skipValue(reader);
       reader.readInteger();
       deadlineMillis = reader.readSignedInteger();
+      if (hasWriteVersion) {
+        reader.readSignedInteger();
+      }
     } else {
       skipValue(reader);
     }

@@ -152,7 +152,7 @@ public final class MultiGetRequest extends Request {
 
   @Override
   int getArgumentCount() {
-    return 2 + keyIndexes.length;
+    return 2 + keyIndexes.length + ReadOptionEncoder.countWriteVersionArguments(options);
   }
 
   @Override
@@ -162,6 +162,7 @@ public final class MultiGetRequest extends Request {
     for (int keyIndex : keyIndexes) {
       writer.writeBulk(batch.keys[keyIndex]);
     }
+    ReadOptionEncoder.encodeWriteVersionOption(options, writer);
   }
 
   /** Keeps each item's first outcome. A refused item stays open for another replica to answer. */
@@ -232,8 +233,9 @@ public final class MultiGetRequest extends Request {
   private int computeNextKeyCount() {
     long valueBytes = 0;
     for (int keyIndex : keyIndexes) {
-      if (batch.outcomes[keyIndex] instanceof ReadResult result && result.getValue() != null) {
-        valueBytes += result.getValue().length;
+      if (batch.outcomes[keyIndex] instanceof ReadResult result
+          && result.getStoredValue() != null) {
+        valueBytes += result.getStoredValue().length;
       }
     }
     return keyIndexes.length * (valueBytes < SMALL_REPLY_BYTES ? SPLIT_FACTOR : 1);

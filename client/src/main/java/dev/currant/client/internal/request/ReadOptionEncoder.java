@@ -1,6 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.RequestOptions;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.resp.RespEncoder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,6 +13,11 @@ final class ReadOptionEncoder {
   private static final double DEFAULT_CONFIDENCE = 0.999;
 
   private static final byte[] QUORUM = RespEncoder.encodeArguments("QUORUM");
+
+  /** MAXVALUE, which every release accepts, asks for the attributes of each row. */
+  private static final byte[] ROW_ATTRIBUTES =
+      RespEncoder.encodeArguments("MAXVALUE", Integer.toString(Limits.MAX_VALUE_BYTES));
+
   private static final int CACHE_SIZE = 61;
 
   /** A node rounds up likewise, and limits the length of the text. */
@@ -26,6 +32,17 @@ final class ReadOptionEncoder {
 
   static int countArguments(RequestOptions options) {
     return (options.getConfidence() == DEFAULT_CONFIDENCE ? 0 : 2) + (options.isQuorum() ? 1 : 0);
+  }
+
+  static int countWriteVersionArguments(RequestOptions options) {
+    return options.fetchesWriteVersion() ? 2 : 0;
+  }
+
+  /** Only reads of whole rows take this option. */
+  static void encodeWriteVersionOption(RequestOptions options, RespEncoder writer) {
+    if (options.fetchesWriteVersion()) {
+      writer.writeRaw(ROW_ATTRIBUTES);
+    }
   }
 
   void encodeOptions(RequestOptions options, RespEncoder writer) {

@@ -55,13 +55,14 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
 
   @Override
   int getArgumentCount() {
-    return 2;
+    return 2 + ReadOptionEncoder.countWriteVersionArguments(options);
   }
 
   @Override
   void encodeCommand(RespEncoder writer) {
     writer.writeRaw(CGET);
     writer.writeBulk(key);
+    ReadOptionEncoder.encodeWriteVersionOption(options, writer);
   }
 
   @Override

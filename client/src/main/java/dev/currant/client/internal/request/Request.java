@@ -12,6 +12,7 @@ import dev.currant.client.internal.session.ShardToken;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.routing.RoutedRequest;
@@ -239,24 +240,36 @@ public abstract class Request extends RoutedRequest<Request> {
   }
 
   /**
-   * Reads an answer. On a connection with leases, its value may be {@code [value, isHash,
-   * deadline]}.
+   * Reads an answer. With leases or {@code MAXVALUE}, its value may be {@code [value, isHash,
+   * deadline]}, and for a rewrite {@code [value, isHash, deadline, write version]}.
    */
   final ReadResult readAnswer(RespReader reader) throws ProtocolException {
     if (reader.peekType() != '*') {
       return ReplyElements.readItem(reader);
     }
     int elementCount = reader.readArrayLength();
-    if (elementCount != 3) {
+    byte[] value = reader.readValue();
+    if (value != null && reader.peekType() != ':') {
       return ReplyElements.readMetadata(
-          reader, ReplyElements.readHash(reader, elementCount), /* isHash= */ true);
+          reader, ReplyElements.readHash(reader, elementCount, value), /* isHash= */ true);
     }
-    byte[] value = reader.readBytes();
+    if (elementCount != 3 && elementCount != 4) {
+      throw new ProtocolException("a value with attributes has " + elementCount + " elements");
+    }
     KeyAttributes.Type type =
         reader.readInteger() == 0 ? KeyAttributes.Type.STRING : KeyAttributes.Type.HASH;
     KeyAttributes attributes =
         new KeyAttributes(type, reader.readInteger(), KeyAttributes.NO_SEQUENCE);
-    ReadResult answer = ReplyElements.readMetadata(reader, value, attributes.isHash());
+    long writeVersion = elementCount == 4 ? reader.readSignedInteger() : Versions.MAX_VERSION;
+    long version = reader.readVersion();
+    ReadResult answer =
+        new ReadResult(
+            value,
+            attributes.isHash(),
+            version,
+            Math.min(version, writeVersion),
+            reader.readConfidence(),
+            reader.readPath());
     if (attributesByAnswer == null) {
       attributesByAnswer = new IdentityHashMap<>(1);
     }

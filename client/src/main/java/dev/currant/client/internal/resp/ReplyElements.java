@@ -24,7 +24,10 @@ public final class ReplyElements {
   /** Reads the four elements value, version, confidence and path. */
   public static ReadResult readItem(RespReader reader) throws ProtocolException {
     boolean isHash = reader.peekType() == '*';
-    byte[] value = isHash ? readHash(reader, reader.readArrayLength()) : reader.readValue();
+    byte[] value =
+        isHash
+            ? readHash(reader, reader.readArrayLength(), reader.readBytes())
+            : reader.readValue();
     return readMetadata(reader, value, isHash);
   }
 
@@ -56,14 +59,16 @@ public final class ReplyElements {
         attributes);
   }
 
-  /** Converts a flat array of names and values to the stored form. */
-  public static byte[] readHash(RespReader reader, int elementCount) throws ProtocolException {
+  /** Converts a flat array of names and values to the stored form, after its first name. */
+  public static byte[] readHash(RespReader reader, int elementCount, byte[] firstName)
+      throws ProtocolException {
     if (elementCount == 0 || elementCount % 2 != 0) {
       throw new ProtocolException("a hash cannot have " + elementCount + " elements");
     }
 
     SortedMap<byte[], byte[]> fields = HashCodec.createFieldMap();
-    for (int index = 0; index < elementCount; index += 2) {
+    fields.put(firstName, reader.readBytes());
+    for (int index = 2; index < elementCount; index += 2) {
       fields.put(reader.readBytes(), reader.readBytes());
     }
     return HashCodec.encodeFields(fields);

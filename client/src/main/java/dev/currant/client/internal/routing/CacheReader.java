@@ -46,7 +46,7 @@ public final class CacheReader {
    * cache.
    */
   public static boolean allowsHit(RequestOptions options) {
-    return options.getConfidence() < 1 && !options.isQuorum();
+    return options.getConfidence() < 1 && !options.isQuorum() && !options.fetchesWriteVersion();
   }
 
   /** Returns null for a miss, which the caller must count. */

@@ -179,6 +179,30 @@ class ConditionalWriteTest {
     assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
   }
 
+  /** Bug 1070. The expiry's two rewrites fall before, into and after the check's delay. */
+  @Test
+  void rewriteDoesNotExceedTheMaximumVersion() {
+    ScriptedShard shard = startShard(3, 2);
+    for (int ttlMillis = 200; ttlMillis <= 2600; ttlMillis += 150) {
+      RequestOptions options = new RequestOptions();
+      options.ttlMillis = ttlMillis;
+      long version = shard.awaitSuccess(shard.startWrite(0, 0, VALUE, options));
+      shard.runFor(1000);
+      CompletableFuture<Long> attempt = startConditionalWrite(shard, version);
+      shard.runUntil(attempt::isDone);
+      if (attempt.isCompletedExceptionally()) {
+        assertThat(attempt.exceptionNow())
+            .as("ttlMillis=%d", ttlMillis)
+            .hasMessageMatching("(UNAVAILABLE|UNKNOWN) .*");
+        shard.runFor(1000);
+        attempt = startConditionalWrite(shard, version);
+      }
+
+      long newVersion = shard.awaitSuccess(attempt);
+      assertThat(getSettledVersion(shard)).as("ttlMillis=%d", ttlMillis).isEqualTo(newVersion);
+    }
+  }
+
   @Test
   void commitsWhileAVoterIsDown() {
     ScriptedShard shard = startShard(3, 2);
