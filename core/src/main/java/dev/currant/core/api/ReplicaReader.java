@@ -73,10 +73,11 @@ public interface ReplicaReader {
       BiConsumer<ErrorCode, String> onFailure);
 
   /**
-   * Returns a clock above which no deadline has passed at any copy. A scan must read each row with
-   * a lower deadline again, with {@link #readAsync}. Thread-safe.
+   * Returns a clock above which no deadline has passed at any copy, or for the session of {@code
+   * options}. A scan must read each row with a lower deadline again, with {@link #readAsync}.
+   * Thread-safe.
    */
-  long getUnexpiredClock();
+  long getUnexpiredClock(RequestOptions options);
 
   /** Says what the gate would do with this read, and why. Counts as no read. */
   void explainRead(

@@ -62,7 +62,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.check = check;
     this.arrivalNanos = check.nowNanos;
     this.timeoutEndNanos = arrivalNanos + options.timeoutNanos;
-    this.startClock = context.shared.gate.expiryClock.getHighestClock(arrivalNanos);
+    this.startClock = context.getStartClock(arrivalNanos, options);
     this.callback = callback;
     this.waitStartNanos = arrivalNanos;
     this.selector =
@@ -190,7 +190,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else if (isPastDeadline() && !row.isDeadlineFinal()) {
       awaitRewrite(onRead);
     } else if (!isPastDeadline()
-        && row.getDeadlineClock() <= context.getUnexpiredClock(arrivalNanos)) {
+        && row.getDeadlineClock() <= context.getUnexpiredClock(arrivalNanos, options)) {
       restartRead();
     } else {
       onRead.run();
@@ -203,7 +203,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   /** The deadline has come during the read. A write that the gate did not cover may precede it. */
   private void restartRead() {
-    startClock = context.getUnexpiredClock(context.shared.local.getNowNanos());
+    startClock = context.getUnexpiredClock(context.shared.local.getNowNanos(), options);
     arrivalNanos = context.shared.local.getNowNanos();
     options.timeoutNanos = Math.max(0, timeoutEndNanos - arrivalNanos);
     options.provenByEcho = false;

@@ -90,7 +90,8 @@ final class GatedReader implements ReplicaReader {
 
   private boolean tryAcceptExpiringRow(RequestOptions options, ReadResult result) {
     long deadlineClock = result.row.getDeadlineClock();
-    if (options.includesExpiredRows || deadlineClock > context.getUnexpiredClock(batchNanos)) {
+    if (options.includesExpiredRows
+        || deadlineClock > context.getUnexpiredClock(batchNanos, options)) {
       return context.scorer.tryAccept(result, check);
     }
     boolean isExpired =
@@ -105,8 +106,8 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
-  public long getUnexpiredClock() {
-    return context.getUnexpiredClock(local.getNowNanos());
+  public long getUnexpiredClock(RequestOptions options) {
+    return context.getUnexpiredClock(local.getNowNanos(), options);
   }
 
   private boolean trySelectSettledRow(

@@ -28,7 +28,7 @@ final class OverdueRowReads {
 
   /** Exactly one of the callbacks runs, at once if no row is overdue. */
   void startReads(ReplicaReader reader, RequestOptions options) {
-    long unexpiredClock = reader.getUnexpiredClock();
+    long unexpiredClock = reader.getUnexpiredClock(options);
     options.renewsErrorBudget = false;
     options.confidence = Math.ceil(options.confidence);
     for (int index = 0; index < rows.size(); index++) {

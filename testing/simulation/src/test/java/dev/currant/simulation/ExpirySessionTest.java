@@ -7,17 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpirySessionTest {
   /** Bug 940. */
-  @Test
-  void knownIssueSessionReadsAValueAfterItsExpiry() {
-    assertThat(LongStream.rangeClosed(1, 8).anyMatch(ExpirySessionTest::hasBackwardRead)).isTrue();
-  }
-
-  private static boolean hasBackwardRead(long seed) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void sessionReadsNoValueAfterItsExpiry(long seed) {
     Scenario scenario = new Scenario(seed, 2, 2);
     scenario.timingModel = TimingModel.UNCONSTRAINED;
     scenario.wallSkewNanos[0] = 400 * MILLISECOND;
@@ -26,7 +23,6 @@ class ExpirySessionTest {
     scenario.keyCount = 20;
     scenario.expiringKeyCount = 12;
     scenario.trafficPhases.add(new TrafficPhase(0, 8 * SECOND, 300, 30, 0, 20, 0, 0, 1));
-    return Simulation.runScenario(scenario, null).violations().stream()
-        .anyMatch(violation -> String.valueOf(violation).contains("follows a read of version"));
+    assertThat(Simulation.runScenario(scenario, null).violations()).isEmpty();
   }
 }

@@ -13,6 +13,8 @@ import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -34,7 +36,10 @@ public final class ExpiryWorkload {
   private final Scenario scenario;
   private final Clients clients;
   private final SimulationContext context;
-  private final long[] deadlineClocksByKeyIndex;
+
+  /** Each gets its requests once. Replicas can alternate between two deadlines of a key. */
+  private final Set<KeyDeadline> scheduledDeadlines = new HashSet<>();
+
   private final long[] quorumVersionsByKeyIndex;
   private int lastSessionId = FIRST_SESSION_ID;
   private long highestClock;
@@ -44,7 +49,6 @@ public final class ExpiryWorkload {
     this.scenario = shard.getScenario();
     this.clients = clients;
     this.context = shard.getContext();
-    this.deadlineClocksByKeyIndex = new long[scenario.getTotalKeyCount()];
     this.quorumVersionsByKeyIndex = new long[scenario.getTotalKeyCount()];
   }
 
@@ -138,9 +142,8 @@ public final class ExpiryWorkload {
   private void scheduleRequestsAtDeadline(Call read) {
     int keyIndex = read.keyIndex;
     if (read.deadlineClock != Long.MAX_VALUE
-        && read.deadlineClock != deadlineClocksByKeyIndex[keyIndex]
-        && read.deadlineClock > highestClock) {
-      deadlineClocksByKeyIndex[keyIndex] = read.deadlineClock;
+        && read.deadlineClock > highestClock
+        && scheduledDeadlines.add(new KeyDeadline(keyIndex, read.deadlineClock))) {
       long delayNanos = read.deadlineClock - highestClock;
       for (int count = 0; count < CHAINS_PER_DEADLINE; count++) {
         scheduleDuringTraffic(
@@ -195,4 +198,6 @@ public final class ExpiryWorkload {
   private int drawRegionIndex() {
     return context.random().nextInt(scenario.replicaCount);
   }
+
+  private record KeyDeadline(int keyIndex, long deadlineClock) {}
 }

@@ -231,7 +231,8 @@ public final class RequestHandler {
                       || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key))
                           > 0);
           if (mayBePurged
-              || (row.hasDeadline() && row.getDeadlineClock() <= reader.getUnexpiredClock())) {
+              || (row.hasDeadline()
+                  && row.getDeadlineClock() <= reader.getUnexpiredClock(scanOptions))) {
             // A scan reports no version for a purged key, and reads an overdue row again.
             thread.execute(
                 () -> {
