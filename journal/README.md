@@ -67,6 +67,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Peer security](peer-security.md)
 - [An independent check of the promises](promise-check.md)
 - [Client TLS and roles](client-security.md)
+- [Named users](named-users.md)
 - [Metrics and draining](metrics.md)
 - [Read fan-out](read-fan-out.md)
 - [What a replica must fetch, and when it may vote](recovery-protocol.md)

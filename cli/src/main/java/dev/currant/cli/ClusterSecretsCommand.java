@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "secrets",
     description =
-        "Creates the cluster secret, the three client passwords and the CA for client TLS."
+        "Creates the cluster secret, the three default passwords, users.conf, a password for each user in it, and the CA for client TLS."
             + " Existing files are kept.")
 final class ClusterSecretsCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();

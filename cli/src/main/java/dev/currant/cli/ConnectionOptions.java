@@ -34,6 +34,10 @@ final class ConnectionOptions {
         credentialOptions.findCredentials(null).configureClient(builder).build());
   }
 
+  String getUserName() {
+    return credentialOptions.getUserName();
+  }
+
   static ProgressDisplay createDisplay(CommandSpec command) {
     boolean terminal = Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
     return new ProgressDisplay(command.commandLine().getErr(), terminal);

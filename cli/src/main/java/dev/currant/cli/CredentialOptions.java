@@ -3,9 +3,12 @@ package dev.currant.cli;
 import dev.currant.client.TlsTrust;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.server.security.SecretFiles;
+import dev.currant.server.security.User;
+import dev.currant.server.security.UsersFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,6 +17,16 @@ import picocli.CommandLine.Option;
  */
 final class CredentialOptions {
   private static final String ENVIRONMENT_VARIABLE = "CURRANT_PASSWORD";
+  private static final String USER_VARIABLE = "CURRANT_USER";
+
+  @Option(
+      names = "--user",
+      paramLabel = "NAME",
+      description =
+          "A named user. Default: the environment variable "
+              + USER_VARIABLE
+              + ", else the default user.")
+  private @Nullable String userName;
 
   @Option(
       names = "--password-file",
@@ -39,6 +52,11 @@ final class CredentialOptions {
           "Connects without TLS, and allows sending the password unencrypted beyond loopback.")
   private boolean withoutTls;
 
+  String getUserName() {
+    String name = userName != null ? userName : System.getenv(USER_VARIABLE);
+    return name == null || name.isBlank() ? User.DEFAULT_NAME : name.strip();
+  }
+
   /** Defaults to the read-write password beside {@code topologyFile}. */
   ClientCredentials findCredentials(@Nullable Path topologyFile) throws IOException {
     return createCredentials(
@@ -60,22 +78,40 @@ final class CredentialOptions {
     }
     Path trustedFile =
         withoutTls || caFile != null ? caFile : findSibling(topologyFile, SecretFiles.CA_FILE_NAME);
+    String name = getUserName();
+    boolean isNamedUser = !name.equals(User.DEFAULT_NAME);
+    Supplier<String> passwordSupplier =
+        findPassword(
+            isNamedUser
+                ? findSibling(topologyFile, UsersFile.formatPasswordFileName(name))
+                : defaultPasswordFile);
+    if (isNamedUser && passwordSupplier == null) {
+      throw new IllegalArgumentException(
+          "user '%s' needs a password; give --password-file".formatted(name));
+    }
     return new ClientCredentials(
-        findPassword(defaultPasswordFile),
+        name,
+        passwordSupplier,
         trustedFile == null ? null : TlsTrust.readCaFile(trustedFile),
         withoutTls,
         trustedFile);
   }
 
-  private @Nullable String findPassword(@Nullable Path defaultFile) {
+  private @Nullable Supplier<String> findPassword(@Nullable Path defaultFile) {
     if (passwordFile != null) {
-      return SecretFiles.readPassword(passwordFile);
+      return followPasswordFile(passwordFile);
     }
     String variable = System.getenv(ENVIRONMENT_VARIABLE);
     if (variable != null && !variable.isBlank()) {
-      return variable.strip();
+      return variable::strip;
     }
-    return defaultFile == null ? null : SecretFiles.readPassword(defaultFile);
+    return defaultFile == null ? null : followPasswordFile(defaultFile);
+  }
+
+  /** A long command outlasts a rotation by reading the file again, which a pipe does not allow. */
+  private static Supplier<String> followPasswordFile(Path file) {
+    String firstPassword = SecretFiles.readPassword(file);
+    return Files.isRegularFile(file) ? () -> SecretFiles.readPassword(file) : () -> firstPassword;
   }
 
   private static @Nullable Path findSibling(@Nullable Path topologyFile, String name) {

@@ -51,7 +51,8 @@ final class LoadOptions {
           "Resumes although a reshard has removed shards since the interrupted run. Pass it only if none of them was erased or recovered by force in that time.")
   private boolean trustsRemovedShards;
 
-  ImportJob openJob(CurrantClient client, JobInput input) throws IOException, InterruptedException {
+  ImportJob openJob(CurrantClient client, String userName, JobInput input)
+      throws IOException, InterruptedException {
     List<Path> directories =
         List.of(
             findDirectory(), findDefaultDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
@@ -62,7 +63,7 @@ final class LoadOptions {
     } else {
       legacyCheckpoints.requireNoFiles();
     }
-    return ImportJob.openJob(client, TransferRuntime.SYSTEM, input, restart);
+    return ImportJob.openJob(client, TransferRuntime.SYSTEM, userName, input, restart);
   }
 
   private void printJobState(ImportJob job, ProgressDisplay display) {

@@ -70,7 +70,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   private long restoreRows(CurrantClient client, ProgressDisplay display)
       throws IOException, InterruptedException {
-    ImportJob job = load.openJob(client, describeInput(file));
+    ImportJob job = load.openJob(client, connection.getUserName(), describeInput(file));
     if (!job.isResumed() && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
           "the cluster already holds keys; restore needs an empty one, and wrote nothing");

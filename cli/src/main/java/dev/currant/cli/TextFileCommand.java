@@ -85,7 +85,7 @@ abstract class TextFileCommand implements Callable<Integer> {
               input,
               peekingReader.getFirstKey(),
               mode + " " + interpretation + " from " + startOffset);
-      ImportJob job = load.openJob(client, jobInput);
+      ImportJob job = load.openJob(client, connection.getUserName(), jobInput);
       Importer.Summary summary = load.loadRows(client, mode, job, peekingReader, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
       // The producer may have died inside the last row. A rerun must then resume.

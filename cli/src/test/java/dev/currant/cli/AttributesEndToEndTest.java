@@ -210,7 +210,8 @@ class AttributesEndToEndTest {
             return false;
           }
         };
-    ImportJob job = ImportJob.openJob(client, runtime, JobInput.describePipe(VALUE, "test"), false);
+    ImportJob job =
+        ImportJob.openJob(client, runtime, "default", JobInput.describePipe(VALUE, "test"), false);
     Iterator<Row> rows =
         keys.stream().map(key -> new Row(key.getBytes(ISO_8859_1), VALUE)).iterator();
     Importer.Options options =

@@ -106,6 +106,48 @@ class OperationsEndToEndTest {
   }
 
   @Test
+  void namedUserWorksWithinItsKeys(@TempDir Path directory) throws IOException {
+    byte[] priceKey = "price:1".getBytes(UTF_8);
+    byte[] stockKey = "stock:1".getBytes(UTF_8);
+    Path file = Files.writeString(directory.resolve("rows.csv"), "key,value\nprice:1,10\n");
+    assertThat(runAsPricing("import", file).assertSuccess()).contains("1 row");
+    ClientConfig.Builder builder =
+        cluster
+            .createPlaintextConfig("a", "pricing")
+            .setUser("pricing")
+            .setConnectTimeout(TestCluster.TIMEOUT)
+            .setCaFile(cluster.directory.resolve("ca.crt"))
+            .setNearCacheBytes(1 << 20);
+    try (CurrantClient pricing = CurrantClient.connect(builder.build());
+        CurrantClient writer = cluster.connectClient("b", "client")) {
+      writer.set(stockKey, stockKey, OPTIONS);
+      assertThat(pricing.get(priceKey, OPTIONS).getValue()).asString().isEqualTo("10");
+      assertThatThrownBy(() -> pricing.set(stockKey, priceKey, OPTIONS))
+          .isInstanceOf(CurrantException.AuthenticationException.class)
+          .hasMessageContaining("may not write the key 'stock:1'");
+    }
+    Files.writeString(file, "key,value\nstock:1,0\n");
+    assertThat(runAsPricing("import", file).toString()).contains("may not write the key 'stock:1'");
+    Path exportFile = directory.resolve("export.jsonl");
+    runAsPricing("export", exportFile).assertSuccess();
+    assertThat(exportFile).content().hasLineCount(1).contains("price:1");
+    assertThat(cluster.runStatus("--user", "pricing").assertSuccess()).contains("serving");
+  }
+
+  private CommandResult runAsPricing(String command, Path file) throws IOException {
+    return CommandResult.runCommand(
+        command,
+        file,
+        "--address",
+        cluster.processes.getAddress("a"),
+        "--ca-file",
+        cluster.directory.resolve("ca.crt"),
+        "--user=pricing",
+        "--password-file",
+        cluster.directory.resolve("pricing.password"));
+  }
+
+  @Test
   void wrongCredentialsGetAnErrorThatNamesTheCause(@TempDir Path otherSecrets) throws IOException {
     CommandResult.runCommand("cluster", "secrets", "--output-dir", otherSecrets).assertSuccess();
     Path otherCa = otherSecrets.resolve("ca.crt");

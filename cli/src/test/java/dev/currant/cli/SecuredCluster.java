@@ -17,6 +17,7 @@ final class SecuredCluster implements AutoCloseable {
 
   SecuredCluster(Path directory, String... extraOptions) throws IOException {
     this.directory = directory;
+    Files.writeString(directory.resolve("users.conf"), "pricing read-write keys=price:*\n");
     CommandResult.runCommand("cluster", "secrets", "--output-dir", directory).assertSuccess();
     List<String> options = new ArrayList<>(List.of(extraOptions));
     SecretFiles.getFileNames(true)

@@ -294,7 +294,8 @@ class TransferEndToEndTest {
   private static void interruptRestore(CurrantClient client, Path file, Path rowFile)
       throws Exception {
     TransferRuntime runtime = TransferRuntime.SYSTEM;
-    ImportJob job = ImportJob.openJob(client, runtime, RestoreCommand.describeInput(file), false);
+    ImportJob job =
+        ImportJob.openJob(client, runtime, "default", RestoreCommand.describeInput(file), false);
     new Importer(
             client,
             runtime,

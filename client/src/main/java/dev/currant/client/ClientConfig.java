@@ -1,7 +1,9 @@
 package dev.currant.client;
 
 import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.client.internal.config.Login;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a {@link CurrantClient}. Only a seed is required. */
@@ -20,7 +23,7 @@ public final class ClientConfig {
         new ClientSettings(
             List.copyOf(builder.seeds),
             builder.region,
-            builder.password == null || builder.password.isBlank() ? null : builder.password,
+            builder.createLogin(),
             builder.tlsTrust == null ? null : builder.tlsTrust.connector,
             builder.allowsPlaintextPassword,
             builder.nearCacheBytes,
@@ -41,7 +44,9 @@ public final class ClientConfig {
   public static final class Builder {
     private final List<InetSocketAddress> seeds = new ArrayList<>();
     private @Nullable String region;
-    private @Nullable String password = System.getenv("CURRANT_PASSWORD");
+    private @Nullable String userName = System.getenv("CURRANT_USER");
+    private @Nullable Supplier<String> passwordSupplier =
+        createConstantSupplier(System.getenv("CURRANT_PASSWORD"));
     private @Nullable TlsTrust tlsTrust;
     private boolean allowsPlaintextPassword;
     private long nearCacheBytes;
@@ -77,19 +82,52 @@ public final class ClientConfig {
     }
 
     /**
+     * Sets the named user that each connection logs in as. Default: the environment variable {@code
+     * CURRANT_USER}, else the default user.
+     */
+    public Builder setUser(String userName) {
+      checkArgument(!userName.isBlank(), "userName must not be blank", userName);
+      this.userName = userName;
+      return this;
+    }
+
+    /**
      * Sets the password that each connection sends with {@code AUTH}. Default: the environment
      * variable {@code CURRANT_PASSWORD}, if it is set.
      */
     public Builder setPassword(String password) {
-      this.password = password;
+      this.passwordSupplier = createConstantSupplier(password);
       return this;
     }
 
-    /** Sets the password to the UTF-8 text of {@code file}, without surrounding white space. */
+    /**
+     * Sets the password to the UTF-8 text of {@code file}, without surrounding white space. The
+     * client follows changes of a regular file, as with {@link #setPasswordSupplier}.
+     */
     public Builder setPasswordFile(Path file) throws IOException {
-      String text = Files.readString(file).replaceFirst("^\uFEFF", "").strip();
-      checkArgument(text.lines().count() == 1, "the password file must contain one line", file);
-      return setPassword(text);
+      String firstPassword = readPassword(file);
+      if (!Files.isRegularFile(file)) {
+        return setPassword(firstPassword);
+      }
+      return setPasswordSupplier(
+          () -> {
+            try {
+              return readPassword(file);
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+          });
+    }
+
+    /**
+     * Takes the password from {@code passwordSupplier}, which {@link #build} calls, and then a
+     * thread of the client every second. It must not block. When its result changes, open
+     * connections log in again, and no request fails. If it throws, the client keeps the last
+     * password.
+     */
+    public Builder setPasswordSupplier(Supplier<String> passwordSupplier) {
+      this.passwordSupplier = passwordSupplier;
+      return this;
     }
 
     /** Connects with TLS, and trusts only the PEM certificates in {@code file}. Default: no TLS. */
@@ -208,6 +246,28 @@ public final class ClientConfig {
     public ClientConfig build() {
       checkArgument(!seeds.isEmpty(), "at least one seed is required", seeds);
       return new ClientConfig(this);
+    }
+
+    private @Nullable Login createLogin() {
+      String name =
+          userName == null || userName.isBlank() || userName.equals("default")
+              ? null
+              : userName.strip();
+      if (passwordSupplier == null) {
+        checkArgument(name == null, "a password is required for the user", String.valueOf(name));
+        return null;
+      }
+      return new Login(name, passwordSupplier);
+    }
+
+    private static @Nullable Supplier<String> createConstantSupplier(@Nullable String password) {
+      return password == null || password.isBlank() ? null : () -> password;
+    }
+
+    private static String readPassword(Path file) throws IOException {
+      String text = Files.readString(file).replaceFirst("^\uFEFF", "").strip();
+      checkArgument(text.lines().count() == 1, "the password file must contain one line", file);
+      return text;
     }
 
     private static void checkArgument(boolean condition, String requirement, Object value) {

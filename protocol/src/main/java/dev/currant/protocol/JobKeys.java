@@ -22,6 +22,11 @@ public final class JobKeys {
     return (PREFIX_TEXT + name).getBytes(ISO_8859_1);
   }
 
+  /** Returns the start of the names that belong to a named user. The default user has none. */
+  public static String formatNamespace(String userName) {
+    return userName.equals("default") ? "" : "user:" + userName + ":";
+  }
+
   public static boolean isJobKey(byte[] key) {
     return isJobKey(key, 0, key.length);
   }

@@ -42,13 +42,18 @@ public final class ImportJob {
   /**
    * Finds the unfinished job of {@code input}, or prepares a new one. Writes nothing.
    *
+   * @param userName the user of {@code client}; each user has its own jobs
    * @param restarts whether a new job replaces an unfinished one
    * @throws IllegalStateException if an unfinished job exists, but this run cannot resume it
    */
   public static ImportJob openJob(
-      CurrantClient client, TransferRuntime runtime, JobInput input, boolean restarts)
+      CurrantClient client,
+      TransferRuntime runtime,
+      String userName,
+      JobInput input,
+      boolean restarts)
       throws IOException, InterruptedException {
-    JobStore store = new JobStore(client, runtime);
+    JobStore store = new JobStore(client, runtime, userName);
     List<JobInput> replacedJobs = new ArrayList<>();
     boolean mayHaveAttemptsInFlight = false;
     List<JobInput> unlistedJobs = new ArrayList<>();

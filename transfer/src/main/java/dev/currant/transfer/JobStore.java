@@ -34,11 +34,13 @@ final class JobStore {
           .toList();
 
   private final JsonMapper mapper = new JsonMapper();
+  private final String namespace;
   private final CurrantClient client;
   private final ClusterReader reader;
   private final CallRetrier retrier;
 
-  JobStore(CurrantClient client, TransferRuntime runtime) {
+  JobStore(CurrantClient client, TransferRuntime runtime, String userName) {
+    this.namespace = JobKeys.formatNamespace(userName);
     this.client = client;
     this.reader = new ClusterReader(client, runtime);
     this.retrier = new CallRetrier(runtime);
@@ -132,13 +134,14 @@ final class JobStore {
     return "checkpoint:" + job.listJobNames().getFirst();
   }
 
-  private static byte[] createCheckpointKey(JobInput job) {
-    return JobKeys.createKey(getCheckpointName(job));
+  private byte[] createCheckpointKey(JobInput job) {
+    return JobKeys.createKey(namespace + getCheckpointName(job));
   }
 
-  private static List<byte[]> listIndexKeys(JobInput job) {
+  private List<byte[]> listIndexKeys(JobInput job) {
     return job.listJobNames().stream()
-        .flatMap(name -> INDEX_HASH_TAGS.stream().map(tag -> JobKeys.createKey(tag + name)))
+        .flatMap(
+            name -> INDEX_HASH_TAGS.stream().map(tag -> JobKeys.createKey(namespace + tag + name)))
         .toList();
   }
 

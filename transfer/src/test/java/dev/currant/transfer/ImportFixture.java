@@ -89,7 +89,7 @@ abstract class ImportFixture {
   }
 
   ImportJob openJob() throws Exception {
-    return ImportJob.openJob(client, runtime, input, restarts);
+    return ImportJob.openJob(client, runtime, "default", input, restarts);
   }
 
   /** Leaves a checkpoint that confirms these rows. */

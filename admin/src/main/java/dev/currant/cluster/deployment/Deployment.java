@@ -58,6 +58,9 @@ public final class Deployment {
       values.put(Setting.LISTEN_HOST.getName(), host);
       SecretFiles.getFileNames(createsAuthority)
           .forEach((setting, name) -> values.put(setting.getName(), name));
+      if (!withTls) {
+        values.put(Setting.ALLOW_PLAINTEXT_PASSWORDS.getName(), "true");
+      }
       values.putAll(sharedSettings);
       SharedSettings.shiftMetricsPort(values, nodeCountByHost.merge(host, 1, Integer::sum) - 1);
       SharedSettings.putNodeSettings(

@@ -4,23 +4,27 @@ import dev.currant.client.ClientConfig;
 import dev.currant.client.PlaintextPasswords;
 import dev.currant.client.TlsTrust;
 import dev.currant.server.config.Address;
+import dev.currant.server.security.User;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a tool needs to connect to a cluster's client ports.
  *
- * @param password null to send no {@code AUTH}
+ * @param passwordSupplier null to send no {@code AUTH}; its result may change during a rotation
  * @param tlsTrust null for plaintext
  * @param allowsPlaintextPassword whether the password may be sent without TLS beyond loopback
  * @param caFile the source of {@code tlsTrust}, for a library that reads certificates itself
  */
 public record ClientCredentials(
-    @Nullable String password,
+    String userName,
+    @Nullable Supplier<String> passwordSupplier,
     @Nullable TlsTrust tlsTrust,
     boolean allowsPlaintextPassword,
     @Nullable Path caFile) {
@@ -32,13 +36,29 @@ public record ClientCredentials(
 
   public ClientCredentials(
       @Nullable String password, @Nullable TlsTrust tlsTrust, boolean allowsPlaintextPassword) {
-    this(password, tlsTrust, allowsPlaintextPassword, null);
+    this(
+        User.DEFAULT_NAME,
+        password == null ? null : () -> password,
+        tlsTrust,
+        allowsPlaintextPassword,
+        null);
+  }
+
+  /** Returns the words of {@code AUTH}, or none without a password. */
+  public List<String> formatAuthCommand() {
+    if (passwordSupplier == null) {
+      return List.of();
+    }
+    return userName.equals(User.DEFAULT_NAME)
+        ? List.of("AUTH", passwordSupplier.get())
+        : List.of("AUTH", userName, passwordSupplier.get());
   }
 
   public ClientConfig.Builder configureClient(ClientConfig.Builder builder) {
     builder.setAllowsPlaintextPassword(allowsPlaintextPassword);
-    if (password != null) {
-      builder.setPassword(password);
+    builder.setUser(userName);
+    if (passwordSupplier != null) {
+      builder.setPasswordSupplier(passwordSupplier);
     }
     return tlsTrust == null ? builder : builder.setTlsTrust(tlsTrust);
   }
@@ -46,7 +66,7 @@ public record ClientCredentials(
   /** Connects, with TLS if configured, and sets the read timeout. The caller sends {@code AUTH}. */
   public Socket openSocket(Address address, int timeoutMillis) throws IOException {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-    if (password != null && tlsTrust == null && !allowsPlaintextPassword) {
+    if (passwordSupplier != null && tlsTrust == null && !allowsPlaintextPassword) {
       PlaintextPasswords.requireLoopback(resolved);
     }
     Socket socket = new Socket();

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** Asks nodes for their state with PING and INFO, under a timeout. */
 public final class NodeProbe {
@@ -42,14 +41,14 @@ public final class NodeProbe {
 
   public static NodeStatus probeNode(
       String nodeId, Address address, ClientCredentials credentials) {
-    String password = credentials.password();
+    List<String> authCommand = credentials.formatAuthCommand();
     try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
-      socket.getOutputStream().write(encodeRequests(password, REQUESTS));
+      socket.getOutputStream().write(encodeRequests(authCommand, REQUESTS));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       // A node without a password replies ERR, and answers the other requests.
-      if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
+      if (!authCommand.isEmpty() && readLine(input).startsWith("-WRONGPASS ")) {
         return NodeStatus.createWithoutReply(
-            nodeId, NodeState.UNRESPONSIVE, "the password is wrong");
+            nodeId, NodeState.UNRESPONSIVE, "the password is wrong, or the user is unknown");
       }
       String pingReply = readLine(input);
       if (pingReply.equals("+PONG")) {
@@ -89,32 +88,34 @@ public final class NodeProbe {
    */
   public static String requestLine(
       Address address, ClientCredentials credentials, String... command) throws IOException {
-    String password = credentials.password();
+    List<String> authCommand = credentials.formatAuthCommand();
     try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
-      socket.getOutputStream().write(encodeRequests(password, encodeCommand(command)));
+      socket.getOutputStream().write(encodeRequests(authCommand, encodeCommand(command)));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       String line = readLine(input);
-      return password == null || line.startsWith("-WRONGPASS ") ? line : readLine(input);
+      return authCommand.isEmpty() || line.startsWith("-WRONGPASS ") ? line : readLine(input);
     }
   }
 
   private static String requestText(
       Address address, ClientCredentials credentials, int timeoutMillis, String... command)
       throws IOException {
-    String password = credentials.password();
+    List<String> authCommand = credentials.formatAuthCommand();
     try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
       socket.setSoTimeout(timeoutMillis);
-      socket.getOutputStream().write(encodeRequests(password, encodeCommand(command)));
+      socket.getOutputStream().write(encodeRequests(authCommand, encodeCommand(command)));
       InputStream input = new BufferedInputStream(socket.getInputStream());
-      if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
-        throw new IOException("the password is wrong");
+      if (!authCommand.isEmpty() && readLine(input).startsWith("-WRONGPASS ")) {
+        throw new IOException("the password is wrong, or the user is unknown");
       }
       return readBulkString(input, command[0]);
     }
   }
 
-  private static byte[] encodeRequests(@Nullable String password, String requests) {
-    return ((password == null ? "" : encodeCommand("AUTH", password)) + requests).getBytes(UTF_8);
+  private static byte[] encodeRequests(List<String> authCommand, String requests) {
+    return ((authCommand.isEmpty() ? "" : encodeCommand(authCommand.toArray(String[]::new)))
+            + requests)
+        .getBytes(UTF_8);
   }
 
   private static String encodeCommand(String... arguments) {

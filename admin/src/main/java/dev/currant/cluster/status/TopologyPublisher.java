@@ -107,7 +107,9 @@ public record TopologyPublisher(ClientCredentials credentials) {
   public Exchange exchangeWithNode(Topology.Node node, Topology topology) {
     try (Socket socket = credentials.openSocket(node.getAddress(node.region()), TIMEOUT_MILLIS)) {
       return new Exchange(
-          node, TopologyExchange.exchangeTopology(socket, credentials.password(), topology), "");
+          node,
+          TopologyExchange.exchangeTopology(socket, credentials.formatAuthCommand(), topology),
+          "");
     } catch (IOException exception) {
       return new Exchange(node, null, String.valueOf(exception.getMessage()));
     }

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
 public final class MultiplexingClient implements CurrantClient {
+  private static final long RELOAD_INTERVAL_NANOS = 1_000_000_000;
+
   private final ClientContext context;
   private final DispatcherTable dispatcherTable;
   private final TaskLoop topologyLoop;
@@ -72,6 +74,9 @@ public final class MultiplexingClient implements CurrantClient {
         () ->
             result.completeExceptionally(
                 new IllegalStateException("the topology thread has failed")));
+    if (settings.login() != null || settings.tlsConnector() != null) {
+      loop.submitTask(() -> reloadCredentials(settings, loop, platform));
+    }
     TopologyFetcher fetcher = new TopologyFetcher(settings, platform, loop);
     Consumer<Topology> topologyHandler =
         topology -> {
@@ -89,6 +94,13 @@ public final class MultiplexingClient implements CurrantClient {
             fetcher.fetchTopology(
                 settings.seeds(), settings.region(), topologyHandler, failureHandler::accept));
     return result;
+  }
+
+  private static void reloadCredentials(ClientSettings settings, TaskLoop loop, Platform platform) {
+    settings.reloadCredentials();
+    loop.scheduleAction(
+        () -> reloadCredentials(settings, loop, platform),
+        platform.getClock().getNanos() + RELOAD_INTERVAL_NANOS);
   }
 
   private void finishConnect(CompletableFuture<MultiplexingClient> result) {

@@ -1,50 +1,53 @@
 package dev.currant.core.lease;
 
+import dev.currant.core.api.KeyPrefixFilter;
+import dev.currant.core.spi.Payload;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hashes of the keys that were installed most recently. The replica thread appends, and any
- * thread copies.
+ * The keys that were installed most recently. The replica thread appends, and any thread copies.
  */
 final class ChangeRing {
-  private final AtomicLongArray hashes;
+  private final KeyTable keys;
   private final AtomicLong endPosition = new AtomicLong();
 
   /** {@code capacity} must be a power of two. */
   ChangeRing(int capacity) {
-    this.hashes = new AtomicLongArray(capacity);
+    this.keys = new KeyTable(capacity);
   }
 
   long getEndPosition() {
     return endPosition.get();
   }
 
-  void appendHash(long hash) {
+  void appendKey(Payload payload, int entryIndex) {
     long position = endPosition.getPlain();
-    hashes.setRelease(getIndex(position), hash);
+    // A reader that sees an overwritten key must also see the position that invalidates it.
+    VarHandle.storeStoreFence();
+    keys.setKey(getIndex(position), payload, entryIndex);
     endPosition.setRelease(position + 1);
   }
 
   /** Makes every earlier position fall off the ring. */
   void discardHashes() {
-    endPosition.addAndGet(hashes.length());
+    endPosition.addAndGet(keys.getCapacity());
   }
 
-  /** Returns the hashes from {@code start} to {@code end}, or null if one was overwritten. */
-  long @Nullable [] copyHashes(long start, long end) {
-    if (end - start >= hashes.length()) {
+  /**
+   * Returns the accepted hashes from {@code start} to {@code end}, or null if one was overwritten.
+   */
+  long @Nullable [] copyHashes(long start, long end, @Nullable KeyPrefixFilter filter) {
+    if (end - start >= keys.getCapacity()) {
       return null;
     }
-    long[] copy = new long[(int) (end - start)];
-    for (int index = 0; index < copy.length; index++) {
-      copy[index] = hashes.get(getIndex(start + index));
-    }
-    return endPosition.get() - start < hashes.length() ? copy : null;
+    long[] copy = keys.selectHashes(getIndex(start), (int) (end - start), filter);
+    VarHandle.loadLoadFence();
+    return endPosition.get() - start < keys.getCapacity() ? copy : null;
   }
 
   private int getIndex(long position) {
-    return (int) position & (hashes.length() - 1);
+    return (int) position & (keys.getCapacity() - 1);
   }
 }

@@ -5,7 +5,6 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.LeaseGrant;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
@@ -66,7 +65,7 @@ public final class LeaseGrantor {
   /** Lists the keys of {@code payload} as changed. */
   public void recordInstallation(Payload payload) {
     for (int index = 0; index < payload.getEntryCount(); index++) {
-      ring.appendHash(payload.hashEntryKey(index));
+      ring.appendKey(payload, index);
     }
   }
 
@@ -77,22 +76,27 @@ public final class LeaseGrantor {
 
   /** Returns a snapshot without a lease. */
   public LeaseSnapshot withholdLease() {
-    return new LeaseSnapshot(Times.DISTANT_PAST, ring.getEndPosition(), NO_HASHES);
+    return new LeaseSnapshot(Times.DISTANT_PAST, ring.getEndPosition(), KeyTable.EMPTY);
   }
 
   /** Records a lease for all keys but those of {@code excludedPayloads}, and then returns it. */
   public LeaseSnapshot extendLease(long endNanos, List<Payload> excludedPayloads) {
-    LongArrayList excludedHashes = new LongArrayList();
+    long excludedCount = 0;
     for (Payload payload : excludedPayloads) {
-      if (excludedHashes.size() + payload.getEntryCount() > MAX_EXCLUDED_COUNT) {
-        return withholdLease();
-      }
+      excludedCount += payload.getEntryCount();
+    }
+    if (excludedCount > MAX_EXCLUDED_COUNT) {
+      return withholdLease();
+    }
+    KeyTable excludedKeys = excludedCount == 0 ? KeyTable.EMPTY : new KeyTable((int) excludedCount);
+    int keyIndex = 0;
+    for (Payload payload : excludedPayloads) {
       for (int index = 0; index < payload.getEntryCount(); index++) {
-        excludedHashes.add(payload.hashEntryKey(index));
+        excludedKeys.setKey(keyIndex++, payload, index);
       }
     }
     leaseEndNanos = Math.max(leaseEndNanos, endNanos);
-    return new LeaseSnapshot(endNanos, ring.getEndPosition(), excludedHashes.toLongArray());
+    return new LeaseSnapshot(endNanos, ring.getEndPosition(), excludedKeys);
   }
 
   /**
@@ -110,7 +114,7 @@ public final class LeaseGrantor {
     }
     long[] changedHashes =
         equals(cursor.grantor)
-            ? ring.copyHashes(cursor.ringPosition, snapshot.ringPosition())
+            ? ring.copyHashes(cursor.ringPosition, snapshot.ringPosition(), cursor.keyFilter)
             : null;
     cursor.grantor = this;
     cursor.ringPosition = snapshot.ringPosition();
@@ -123,7 +127,9 @@ public final class LeaseGrantor {
         durationNanos,
         coveredClock,
         changedHashes == null ? NO_HASHES : changedHashes,
-        snapshot.excludedHashes(),
+        snapshot
+            .excludedKeys()
+            .selectHashes(0, snapshot.excludedKeys().getCapacity(), cursor.keyFilter),
         purgeBound);
   }
 }

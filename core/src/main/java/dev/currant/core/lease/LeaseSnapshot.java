@@ -2,7 +2,6 @@ package dev.currant.core.lease;
 
 /**
  * A promise to clients: before {@code endNanos}, on the local monotonic clock, every acknowledged
- * write was installed before {@code ringPosition}, unless its key is in {@code excludedHashes}.
+ * write was installed before {@code ringPosition}, unless its key is in {@code excludedKeys}.
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-public record LeaseSnapshot(long endNanos, long ringPosition, long[] excludedHashes) {}
+public record LeaseSnapshot(long endNanos, long ringPosition, KeyTable excludedKeys) {}

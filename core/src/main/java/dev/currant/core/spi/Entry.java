@@ -132,6 +132,13 @@ public final class Entry implements Payload {
   }
 
   @Override
+  public int copyKeyPrefix(int index, byte[] target, int targetOffset, int maxLength) {
+    int length = Math.min(key.length, maxLength);
+    System.arraycopy(key, 0, target, targetOffset, length);
+    return length;
+  }
+
+  @Override
   public List<Entry> getEntries() {
     return List.of(this);
   }

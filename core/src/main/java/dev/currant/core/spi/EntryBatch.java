@@ -90,6 +90,13 @@ public final class EntryBatch implements Payload {
   }
 
   @Override
+  public int copyKeyPrefix(int index, byte[] target, int targetOffset, int maxLength) {
+    int length = Math.min(rows.getKeyLength(index), maxLength);
+    System.arraycopy(rows.getBytes(), rows.getKeyOffset(index), target, targetOffset, length);
+    return length;
+  }
+
+  @Override
   public int getSizeBytes() {
     return rows.getSizeBytes();
   }

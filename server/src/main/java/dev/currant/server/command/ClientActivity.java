@@ -100,7 +100,7 @@ final class ClientActivity {
         .forEach(name -> fields.put(name, 0));
     fields.put("multi", -1);
     fields.put("cmd", lastCommand == null ? "NULL" : lastCommand.getWireName());
-    fields.put("user", "default");
+    fields.put("user", session.getUser().name());
     fields.put("lib-name", libraryName);
     fields.put("lib-ver", libraryVersion);
     fields.put(

@@ -7,6 +7,9 @@ import dev.currant.server.io.Connection;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.StalledInput;
 import dev.currant.server.request.KeyOrder;
+import dev.currant.server.security.KeyPermissions;
+import dev.currant.server.security.User;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol state of one connection. Owned by its I/O thread. */
@@ -59,6 +62,20 @@ final class ClientSession implements CommandHandler {
     this.activity = activity;
     this.clientClock = clientClock;
     this.executor = executor;
+  }
+
+  User getUser() {
+    return connection.getAuthentication().getUser();
+  }
+
+  /** Ends the connection's leases, whose grants list only the changes that its user may read. */
+  void setUser(User user) {
+    if (!Objects.equals(user.keys(), getUser().keys())) {
+      KeyPermissions keys = user.keys();
+      leaseCursor.grantor = null;
+      leaseCursor.keyFilter = keys == null ? null : keys::canReadKeyWithPrefix;
+    }
+    connection.getAuthentication().setUser(user);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.currant.server.command;
 
-import dev.currant.server.request.GlobPattern;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.GlobPattern;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.Role;
 import java.nio.charset.StandardCharsets;

@@ -18,7 +18,7 @@ import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
-import dev.currant.server.security.Role;
+import dev.currant.server.security.User;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,7 @@ public final class CommandExecutor {
 
   public CommandHandler createHandler(Connection connection) {
     if (services.credentials().clientPasswords() == null) {
-      connection.getAuthentication().grantRole(Role.ADMIN);
+      connection.getAuthentication().setUser(User.UNRESTRICTED);
     }
     SessionToken token = taggedToken.copyToken();
     token.clearClocks();
@@ -170,7 +170,7 @@ public final class CommandExecutor {
     PendingReply pendingReply = null;
     ErrorCode errorCode = null;
     try {
-      ConnectionCommands.requirePermission(session, types[commandIndex]);
+      Permissions.requireRole(session.getUser(), types[commandIndex]);
       pendingReply = runCommand(session, validateCommand(session, types[commandIndex]));
     } catch (CommandException exception) {
       writer.truncateBytes(bodyStart);
@@ -206,6 +206,9 @@ public final class CommandExecutor {
     }
     if (!type.acceptsArgumentCount(arguments.getCount())) {
       throw type.createArityError();
+    }
+    if (session.getUser().keys() != null) {
+      Permissions.requireKeys(session.getUser(), type, arguments);
     }
     if (type.access == CommandType.Access.WRITE
         && (draining || session.redirectQuota.hasRedirected())) {

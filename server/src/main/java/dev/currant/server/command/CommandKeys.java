@@ -15,17 +15,29 @@ final class CommandKeys extends AbstractList<byte[]> {
 
   @Override
   public byte[] get(int index) {
-    return arguments.copyBytes(
-        type.firstKeyIndex + index * (type == CommandType.CMSET ? 2 : type.keyStep));
+    return arguments.copyBytes(getArgumentIndex(type, index));
   }
 
   @Override
   public int size() {
-    if (type == CommandType.CMGET || type == CommandType.CMSET) {
-      return Integer.parseInt(arguments.getText(1));
+    return countKeys(type, arguments);
+  }
+
+  static int getArgumentIndex(CommandType type, int keyIndex) {
+    return type.firstKeyIndex + keyIndex * getKeyStep(type);
+  }
+
+  /** Throws {@link CommandException} if the command's count of keys is invalid. */
+  static int countKeys(CommandType type, Arguments arguments) {
+    if (type == CommandType.CMGET || type == CommandType.CMSET || type == CommandType.CMDEL) {
+      return KeyLimits.parseKeyCount(arguments, getKeyStep(type));
+    } else if (type.firstKeyIndex == 0 || type.firstKeyIndex >= arguments.getCount()) {
+      return 0;
     }
-    return type.lastKeyIndex < 0
-        ? (arguments.getCount() - type.firstKeyIndex) / type.keyStep
-        : Math.min(1, type.firstKeyIndex);
+    return type.lastKeyIndex < 0 ? (arguments.getCount() - type.firstKeyIndex) / type.keyStep : 1;
+  }
+
+  private static int getKeyStep(CommandType type) {
+    return type == CommandType.CMSET ? 2 : type.keyStep;
   }
 }

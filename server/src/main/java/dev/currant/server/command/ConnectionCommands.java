@@ -6,7 +6,7 @@ import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.ClientPasswords;
-import dev.currant.server.security.Role;
+import dev.currant.server.security.User;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,6 @@ final class ConnectionCommands {
   static final String REDIS_VERSION = "7.2.0";
 
   private static final int MAX_NAME_BYTES = 256;
-  private static final String DEFAULT_USER = "default";
 
   private final Arguments arguments;
   private final RespWriter writer;
@@ -27,27 +26,6 @@ final class ConnectionCommands {
     this.passwords = passwords;
     this.arguments = arguments;
     this.writer = writer;
-  }
-
-  /** Throws unless the connection's role permits the command; null is an unknown command. */
-  static void requirePermission(ClientSession session, @Nullable CommandType type) {
-    requireRole(session, type == null ? Role.READ_ONLY : type.requiredRole);
-  }
-
-  static void requireRole(ClientSession session, Role requiredRole) {
-    Role role = session.connection.getAuthentication().getRole();
-    if (!role.includesRole(requiredRole)) {
-      throw createPermissionError(role, requiredRole);
-    }
-  }
-
-  private static CommandException createPermissionError(Role role, Role requiredRole) {
-    return role == Role.UNAUTHENTICATED
-        ? new CommandException(ErrorCode.NOAUTH, "Authentication required.")
-        : new CommandException(
-            ErrorCode.NOPERM,
-            "the command needs the role %s; this connection's password has the role %s"
-                .formatted(requiredRole.getDisplayName(), role.getDisplayName()));
   }
 
   /** Keeps the commands after a refused one from running with another meaning than intended. */
@@ -100,7 +78,8 @@ final class ConnectionCommands {
     session.name = null;
     session.connection.setResp3(false);
     if (passwords != null) {
-      session.connection.getAuthentication().revokeRole();
+      session.setUser(User.UNAUTHENTICATED);
+      session.connection.getAuthentication().clearUser();
     }
     session.readOnly = false;
     writer.writeStatus("RESET");
@@ -111,22 +90,23 @@ final class ConnectionCommands {
     if (count > 3) {
       throw CommandType.AUTH.createArityError();
     }
-    if (authenticateSession(session, count == 3 ? arguments.getText(1) : DEFAULT_USER, count - 1)) {
+    if (authenticateSession(
+        session, count == 3 ? arguments.getText(1) : User.DEFAULT_NAME, count - 1)) {
       writer.writeStatus("OK");
     }
   }
 
   /** Writes the error reply if it returns false. */
-  private boolean authenticateSession(ClientSession session, String user, int passwordIndex) {
+  private boolean authenticateSession(ClientSession session, String userName, int passwordIndex) {
     if (passwords == null) {
       throw new CommandException("AUTH was sent, but this node has no password");
     }
-    Role role = passwords.findRole(arguments.copyBytes(passwordIndex));
-    if (role == Role.UNAUTHENTICATED || !user.equals(DEFAULT_USER)) {
-      writer.writeError("WRONGPASS invalid username-password pair; the only user is 'default'");
+    User user = passwords.findUser(userName, arguments.copyBytes(passwordIndex));
+    if (user == null) {
+      writer.writeError("WRONGPASS invalid username-password pair");
       return false;
     }
-    session.connection.getAuthentication().grantRole(role);
+    session.setUser(user);
     return true;
   }
 
@@ -157,7 +137,7 @@ final class ConnectionCommands {
     }
     if (!session.connection.getAuthentication().isComplete()) {
       throw new CommandException(
-          ErrorCode.NOAUTH, "HELLO needs a previous AUTH, or the option AUTH default PASSWORD");
+          ErrorCode.NOAUTH, "HELLO needs a previous AUTH, or the option AUTH USER PASSWORD");
     }
     session.name = name;
     session.connection.setResp3(version.equals("3"));

@@ -61,7 +61,7 @@ final class DiagnosticCommands {
   }
 
   PendingReply createClientListRequest(ClientSession session) {
-    ConnectionCommands.requireRole(session, Role.ADMIN);
+    Permissions.requireRole(session.getUser(), Role.ADMIN);
     LongPredicate idFilter = parseClientFilter();
     return new TaskReply<>(
         session.connection.getReplies(),

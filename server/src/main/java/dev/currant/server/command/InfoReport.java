@@ -9,6 +9,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
 import dev.currant.server.metrics.CpuUsage;
+import dev.currant.server.security.User;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
@@ -24,7 +25,7 @@ public final class InfoReport {
   private final Map<String, Map<String, Object>> sections = new LinkedHashMap<>();
 
   /** {@code replicaStatus} is the result of {@code ReplicaSupervisor.describeStatus}. */
-  public InfoReport(NodeServices services, Map<String, String> replicaStatus) {
+  public InfoReport(NodeServices services, Map<String, String> replicaStatus, User user) {
     addServerSection(services.config(), services.getFeatureLevel());
     addClientsSection(services.resources());
     addMemorySection(Long.parseLong(replicaStatus.getOrDefault("cache_used_bytes", "0")));
@@ -35,6 +36,9 @@ public final class InfoReport {
         (name, value) ->
             getSection(name.startsWith("reads_") ? "Stats" : "Replication").put(name, value));
     services.metrics().describeStatus(getSection("Stats"));
+    if (user.canReadAllKeys()) {
+      services.metrics().describeFrequentKeys(getSection("Stats"));
+    }
     addRedisCounters(services.resources());
     addCpuSection();
     getSection("Cluster").put("cluster_enabled", 1);

@@ -19,6 +19,7 @@ import dev.currant.server.request.ScanRequest;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.User;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -202,6 +203,7 @@ final class KeyCommands {
     byte[] pattern = arguments.copyBytes(1);
     boolean ownShardOnly = scansOwnShardOnly(session);
     dispatcher.reads.prepareRead(settings, session.readOnly);
+    User user = session.getUser();
     RequestSettings pageSettings = settings.copySettings();
     return new KeysRequest(
         session.connection,
@@ -215,6 +217,7 @@ final class KeyCommands {
                     cursor,
                     MAX_SCAN_ROW_COUNT,
                     pattern,
+                    user,
                     /* typeName= */ null,
                     false,
                     false,
@@ -262,7 +265,8 @@ final class KeyCommands {
         settings,
         cursor,
         (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
-        source);
+        source,
+        session.getUser());
   }
 
   private PendingReply createScan(ClientSession session, boolean withToken) {
@@ -310,6 +314,7 @@ final class KeyCommands {
             cursor,
             (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
             pattern,
+            session.getUser(),
             typeName,
             withToken,
             withValues,

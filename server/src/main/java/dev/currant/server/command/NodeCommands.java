@@ -12,10 +12,11 @@ import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.membership.TopologyExchange;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.request.BlockingTasks;
-import dev.currant.server.request.GlobPattern;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.GlobPattern;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.User;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -138,12 +139,14 @@ final class NodeCommands {
     ScheduledExecutorService ioExecutor = blockingTasks.ioExecutor();
     if (type == CommandType.INFO) {
       Set<String> sections = parseNames(1);
+      User user = session.getUser();
       return new TaskReply<>(
           replies,
           new BlockingTasks(services.supervisor().getReplicaThread(), ioExecutor),
           services.supervisor()::describeStatus,
           (output, status) ->
-              output.writeVerbatim(new InfoReport(services, status).formatSections(sections)));
+              output.writeVerbatim(
+                  new InfoReport(services, status, user).formatSections(sections)));
     }
     if (type == CommandType.INITSHARD) {
       return InitCommand.createRequest(arguments, services, replies, blockingTasks);

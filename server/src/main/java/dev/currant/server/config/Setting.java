@@ -43,6 +43,11 @@ public enum Setting {
       NONE,
       createText("none, or a path"),
       "The password for every command. Without it, `client_password_file` permits every command."),
+  ALLOW_SHARED_ADMIN_PASSWORD(
+      "false",
+      createBoolean(),
+      "Whether the node may listen beyond loopback without `admin_password_file`."),
+  USERS_FILE(NONE, createText("none, or a path"), "The [named users](security.md#named-users)."),
   TLS_CA_FILE(
       NONE,
       createText("none, or a path"),
@@ -57,6 +62,10 @@ public enum Setting {
       "The unencrypted PEM private key of `tls_ca_file` or `tls_certificate_file`."),
   TLS_REQUIRED(
       "true", createBoolean(), "Whether a node with client TLS refuses plaintext clients."),
+  ALLOW_PLAINTEXT_PASSWORDS(
+      "false",
+      createBoolean(),
+      "Whether the node may listen beyond loopback without client TLS, or with `tls_required=false`."),
   METRICS_PORT(
       NONE,
       createInteger(1, 65_535).allowNone(),

@@ -2,8 +2,9 @@ package dev.currant.server.io;
 
 import dev.currant.core.spi.Clock;
 import dev.currant.server.security.Role;
+import dev.currant.server.security.User;
 
-/** A connection's role, and its limits until it has one. Owned by its I/O thread. */
+/** A connection's user, and its limits until it has one. Owned by its I/O thread. */
 public final class Authentication {
   static final int MAX_INCOMPLETE_COMMAND_BYTES = 4 << 10;
   private static final int MAX_COMMAND_COUNT = 32;
@@ -11,7 +12,7 @@ public final class Authentication {
 
   private final Clock clock;
   private long startNanos;
-  private Role role = Role.UNAUTHENTICATED;
+  private User user = User.UNAUTHENTICATED;
   private int commandCount;
 
   Authentication(Clock clock) {
@@ -20,20 +21,20 @@ public final class Authentication {
   }
 
   public boolean isComplete() {
-    return role != Role.UNAUTHENTICATED;
+    return user.role() != Role.UNAUTHENTICATED;
   }
 
-  public Role getRole() {
-    return role;
+  public User getUser() {
+    return user;
   }
 
-  public void grantRole(Role role) {
-    this.role = role;
+  public void setUser(User user) {
+    this.user = user;
   }
 
   /** Returns to the state of a new connection. */
-  public void revokeRole() {
-    role = Role.UNAUTHENTICATED;
+  public void clearUser() {
+    user = User.UNAUTHENTICATED;
     startNanos = clock.getMonotonicNanos();
     commandCount = 0;
   }

@@ -132,7 +132,7 @@ public final class Connection {
   /** Adds fields of {@code CLIENT LIST}. */
   public void describeStatus(Map<String, Object> fields) {
     fields.put("resp", resp3 ? 3 : 2);
-    fields.put("role", authentication.getRole().getDisplayName());
+    fields.put("role", authentication.getUser().role().getDisplayName());
     fields.put("qbuf", backlog.getEnd() - backlog.getStart());
     fields.put("omem", output.getUnsentBytes());
     fields.put("tot-mem", backlog.getBuffer().length + output.getUnsentBytes());

@@ -4,7 +4,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.security.ClientTls;
 import dev.currant.server.security.PeerTls;
-import dev.currant.server.security.Role;
+import dev.currant.server.security.User;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -90,7 +90,7 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
                     handshake -> {
                       if (handshake.isSuccess()) {
                         // The handshake has verified the forwarding node's certificate.
-                        connection.getAuthentication().grantRole(Role.ADMIN);
+                        connection.getAuthentication().setUser(User.UNRESTRICTED);
                       } else {
                         connection.reportRefusal();
                       }

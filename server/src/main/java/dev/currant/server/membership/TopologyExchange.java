@@ -13,9 +13,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@code MERGETOPOLOGY}, after which both sides know all changes. */
 public final class TopologyExchange {
@@ -57,13 +57,13 @@ public final class TopologyExchange {
 
   /** Sends {@code topology} on a socket that has a read timeout, and returns the node's. */
   public static Topology exchangeTopology(
-      Socket socket, @Nullable String password, Topology topology) throws IOException {
+      Socket socket, List<String> authCommand, Topology topology) throws IOException {
     InputStream input = new BufferedInputStream(socket.getInputStream());
-    if (password != null) {
-      sendCommand(socket, "AUTH", password);
+    if (!authCommand.isEmpty()) {
+      sendCommand(socket, authCommand.toArray(String[]::new));
       // A node without a password replies ERR, and answers the next command.
       if (readLine(input).startsWith("-WRONGPASS ")) {
-        throw new IOException("the password is wrong");
+        throw new IOException("the password is wrong, or the user is unknown");
       }
     }
     sendCommand(socket, "MERGETOPOLOGY", TopologyFile.formatTopology(topology));

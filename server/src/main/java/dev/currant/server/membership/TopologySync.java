@@ -195,7 +195,7 @@ public final class TopologySync {
       String health = TopologyExchange.requestHealth(socket, config.getTopology().clusterId());
       if (!TopologyExchange.hasSameChanges(socket, config.getTopology())) {
         membership.mergeTopology(
-            TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
+            TopologyExchange.exchangeTopology(socket, List.of(), config.getTopology()));
       }
       TopologyExchange.exchangeFeatureLevel(
           socket, config.getTopology().clusterId(), target.id(), featureLevel);

@@ -46,6 +46,10 @@ public final class RequestMetrics {
             .mapToLong(Long::longValue)
             .sum());
     fields.put("total_commands_processed", commandCount.sum());
+  }
+
+  /** Adds the fields of {@code INFO} that name keys. */
+  public void describeFrequentKeys(Map<String, Object> fields) {
     describeKeys(fields, "read_key", readKeys);
     describeKeys(fields, "written_key", writtenKeys);
     describeKeys(fields, "refused_key", refusedKeys);

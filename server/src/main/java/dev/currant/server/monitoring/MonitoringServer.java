@@ -8,6 +8,7 @@ import dev.currant.server.command.InfoReport;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaProvider;
+import dev.currant.server.security.User;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -121,7 +122,7 @@ public final class MonitoringServer implements AutoCloseable {
     Map<String, String> status =
         CompletableFuture.supplyAsync(supervisor::describeStatus, supervisor.getReplicaThread())
             .get(THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    return new InfoReport(services, status).getFields();
+    return new InfoReport(services, status, User.UNAUTHENTICATED).getFields();
   }
 
   private void sendMetrics(HttpExchange exchange, Map<String, String> info) throws IOException {

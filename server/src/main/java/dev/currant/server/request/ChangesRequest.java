@@ -11,6 +11,7 @@ import dev.currant.protocol.ErrorReason;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
+import dev.currant.server.security.User;
 import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.rows.RowScanner;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public final class ChangesRequest extends ShardPageRequest {
   private final boolean isFormerOwner;
   private final boolean isLogOnly;
   private final int rowLimit;
+  private final User user;
   private ChangeCursor cursor;
   private boolean isExpiredLocally;
   private boolean isExpiredAtFormerOwner;
@@ -46,10 +48,12 @@ public final class ChangesRequest extends ShardPageRequest {
       RequestSettings settings,
       ChangeCursor cursor,
       int rowLimit,
-      Source source) {
+      Source source,
+      User user) {
     super(queue, dispatcher, blockingTasks, settings, cursor.getCurrentRange().firstSlot());
     this.cursor = cursor;
     this.rowLimit = rowLimit;
+    this.user = user;
     this.isFormerOwner = source == Source.FORMER_OWNER_LOG;
     this.isLogOnly = source == Source.OWNER_LOG;
   }
@@ -284,11 +288,13 @@ public final class ChangesRequest extends ShardPageRequest {
         RemoteCalls.parseVersion(item.getElement(2)));
   }
 
-  private void completePage(ChangeCursor next, List<Entry> rows) {
+  private void completePage(ChangeCursor next, List<Entry> changedRows) {
+    List<Entry> rows = changedRows.stream().filter(row -> user.canReadKey(row.getKey())).toList();
     if (EarlierExport.omitsAttributes(settings, rowLimit, rows)) {
       completeError(ErrorCode.ERR, EarlierExport.ERROR_DETAIL);
       return;
     }
+
     completeWith(
         writer -> {
           writer.writeArrayHeader(4);

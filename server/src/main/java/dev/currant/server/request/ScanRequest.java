@@ -5,7 +5,9 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.GlobPattern;
 import dev.currant.server.resp.Reply;
+import dev.currant.server.security.User;
 import dev.currant.storage.rows.RowScanner;
 import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
@@ -28,6 +30,7 @@ public final class ScanRequest extends ShardPageRequest {
       long cursor,
       int rowLimit,
       byte[] pattern,
+      User user,
       @Nullable String typeName,
       boolean withToken,
       boolean withValues,
@@ -73,7 +76,7 @@ public final class ScanRequest extends ShardPageRequest {
   @Override
   protected void startRequest() {
     if (query.cursor() == END_CURSOR) {
-      completePage(new Page(0, List.of()));
+      completePage(new Page(0, new ArrayList<>()));
     } else {
       super.startRequest();
     }
@@ -99,7 +102,7 @@ public final class ScanRequest extends ShardPageRequest {
       return;
     }
     if (cursor == END_CURSOR) {
-      completePage(new Page(0, List.of()));
+      completePage(new Page(0, new ArrayList<>()));
       return;
     }
     SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot);
@@ -242,6 +245,7 @@ public final class ScanRequest extends ShardPageRequest {
   }
 
   private void completePage(Page page) {
+    page.rows().removeIf(row -> !query.user().canReadKey(row.getKey()));
     if (query.withValues()
         && EarlierExport.omitsAttributes(settings, query.rowLimit(), page.rows())) {
       completeError(ErrorCode.ERR, EarlierExport.ERROR_DETAIL);
@@ -251,6 +255,7 @@ public final class ScanRequest extends ShardPageRequest {
         page.rows().stream()
             .filter(row -> row.getValue() != null || settings.repliesWithAttributes())
             .toList();
+
     long nextCursor =
         page.nextCursor() == 0
             ? 0

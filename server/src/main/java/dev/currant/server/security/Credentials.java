@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.util.EnumMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +33,6 @@ public record Credentials(
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final String REMEDY =
       "run 'currant cluster secrets --output-dir D' once, and give every node the same files";
-  private static final List<Setting> SECRET_SETTINGS =
-      List.of(
-          Setting.CLUSTER_SECRET_FILE,
-          Setting.CLIENT_PASSWORD_FILE,
-          Setting.READ_ONLY_PASSWORD_FILE,
-          Setting.ADMIN_PASSWORD_FILE,
-          Setting.TLS_KEY_FILE);
 
   /**
    * Reads the files that the settings name.
@@ -60,19 +55,17 @@ public record Credentials(
     requireSetting(settings, Setting.TLS_KEY_FILE, Setting.CLUSTER_SECRET_FILE);
     requireSetting(settings, Setting.READ_ONLY_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
     requireSetting(settings, Setting.ADMIN_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
+    requireSetting(settings, Setting.USERS_FILE, Setting.CLIENT_PASSWORD_FILE);
     ClientTls tls = ClientTls.readTls(config);
     if (secretFile == null) {
       return new Credentials(null, null, null);
     }
     ClusterSecret secret = SecretFiles.readClusterSecret(secretFile);
-    ClientPasswords passwords = readPasswords(settings);
-    checkSecretFiles(settings);
-    if (!isLoopback && tls == null) {
-      LOG.warn("clients' passwords and data are not encrypted; set tls_ca_file and tls_key_file");
-    }
-    if (!isLoopback && settings.findPath(Setting.ADMIN_PASSWORD_FILE) == null) {
-      LOG.warn(
-          "the client password also grants FORCERECOVERY and MERGETOPOLOGY; set admin_password_file");
+    Map<User, Path> passwordFiles = ClientPasswords.listPasswordFiles(settings);
+    ClientPasswords passwords = passwordFiles.isEmpty() ? null : new ClientPasswords(passwordFiles);
+    checkSecretFiles(settings, passwordFiles.values());
+    if (!isLoopback) {
+      checkExposure(settings);
     }
     return new Credentials(
         secret.deriveSecret("currant 1 cluster " + config.getTopology().clusterId()),
@@ -92,36 +85,45 @@ public record Credentials(
     }
   }
 
-  private static @Nullable ClientPasswords readPasswords(NodeSettings settings) {
-    boolean hasAdminPassword = settings.findPath(Setting.ADMIN_PASSWORD_FILE) != null;
-    Map<Role, String> passwordsByRole = new EnumMap<>(Role.class);
-    Map.of(
-            Setting.READ_ONLY_PASSWORD_FILE, Role.READ_ONLY,
-            Setting.CLIENT_PASSWORD_FILE, hasAdminPassword ? Role.READ_WRITE : Role.ADMIN,
-            Setting.ADMIN_PASSWORD_FILE, Role.ADMIN)
-        .forEach(
-            (setting, role) -> {
-              Path file = settings.findPath(setting);
-              if (file != null) {
-                passwordsByRole.put(role, SecretFiles.readPassword(file));
-              }
-            });
-    return passwordsByRole.isEmpty() ? null : new ClientPasswords(passwordsByRole);
+  /** Throws {@link ConfigException} if {@code settings} are unsafe beyond loopback. */
+  private static void checkExposure(NodeSettings settings) {
+    String context =
+        "listen_host is '%s', which is not loopback, and "
+            .formatted(settings.getText(Setting.LISTEN_HOST));
+    boolean hasTls = !settings.isNone(Setting.TLS_KEY_FILE);
+    List<String> reasons = new ArrayList<>();
+    if (!(hasTls && settings.getBoolean(Setting.TLS_REQUIRED))
+        && !settings.getBoolean(Setting.ALLOW_PLAINTEXT_PASSWORDS)) {
+      reasons.add(
+          "clients could send passwords unencrypted: %s, or set allow_plaintext_passwords=true"
+              .formatted(
+                  hasTls ? "remove tls_required=false" : "set tls_ca_file and tls_key_file"));
+    }
+    if (settings.isNone(Setting.ADMIN_PASSWORD_FILE)
+        && !settings.getBoolean(Setting.ALLOW_SHARED_ADMIN_PASSWORD)) {
+      reasons.add(
+          "the client password would permit FORCERECOVERY and every other command: set admin_password_file, or set allow_shared_admin_password=true");
+    }
+    if (!reasons.isEmpty()) {
+      throw new ConfigException(context + String.join("; and ", reasons));
+    }
   }
 
   /** Refuses two equal secrets, and warns of one that every user can read. */
-  private static void checkSecretFiles(NodeSettings settings) throws IOException {
-    Map<String, Setting> settingsByContent = new HashMap<>();
-    for (Setting setting : SECRET_SETTINGS) {
-      Path file = settings.findPath(setting);
-      if (file == null) {
-        continue;
-      }
-      Setting duplicate = settingsByContent.put(ConfigText.readText(file).strip(), setting);
+  private static void checkSecretFiles(NodeSettings settings, Collection<Path> passwordFiles)
+      throws IOException {
+    List<Path> files = new ArrayList<>(passwordFiles);
+    Stream.of(Setting.CLUSTER_SECRET_FILE, Setting.TLS_KEY_FILE)
+        .filter(setting -> !settings.isNone(setting))
+        .map(settings::getPath)
+        .forEach(files::add);
+    Map<String, Path> filesByContent = new HashMap<>();
+    for (Path file : files) {
+      Path duplicate = filesByContent.put(ConfigText.readText(file).strip(), file);
       if (duplicate != null) {
         throw new ConfigException(
             "%s and %s have the same content, so each would grant the access of both; %s"
-                .formatted(duplicate.getName(), setting.getName(), REMEDY));
+                .formatted(duplicate, file, REMEDY));
       }
       if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
         LOG.warn("every user can read {}; restrict it with chmod 600", file);

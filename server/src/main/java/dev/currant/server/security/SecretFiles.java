@@ -25,6 +25,7 @@ public final class SecretFiles {
 
   public static final String ADMIN_PASSWORD_FILE_NAME = "admin.password";
   public static final String CA_FILE_NAME = "ca.crt";
+  public static final String USERS_FILE_NAME = "users.conf";
   private static final String READ_ONLY_PASSWORD_FILE_NAME = "read-only.password";
   private static final String CA_KEY_FILE_NAME = "ca.key";
 
@@ -40,6 +41,7 @@ public final class SecretFiles {
     names.put(Setting.CLIENT_PASSWORD_FILE, CLIENT_PASSWORD_FILE_NAME);
     names.put(Setting.READ_ONLY_PASSWORD_FILE, READ_ONLY_PASSWORD_FILE_NAME);
     names.put(Setting.ADMIN_PASSWORD_FILE, ADMIN_PASSWORD_FILE_NAME);
+    names.put(Setting.USERS_FILE, USERS_FILE_NAME);
     if (withTls) {
       names.put(Setting.TLS_CA_FILE, CA_FILE_NAME);
       names.put(Setting.TLS_KEY_FILE, CA_KEY_FILE_NAME);
@@ -55,9 +57,18 @@ public final class SecretFiles {
     if (withTls) {
       createdFiles.addAll(createAuthorityFiles(directory));
     }
-    for (String name : getFileNames(false).values()) {
-      if (createSecretFile(directory.resolve(name))) {
-        createdFiles.add(directory.resolve(name));
+    Path usersFile = directory.resolve(USERS_FILE_NAME);
+    if (!Files.exists(usersFile)) {
+      writePrivateFile(usersFile, UsersFile.TEMPLATE);
+      createdFiles.add(usersFile);
+    }
+    List<Path> files = new ArrayList<>();
+    getFileNames(false).values().forEach(name -> files.add(directory.resolve(name)));
+    UsersFile.readUsers(usersFile)
+        .forEach(user -> files.add(UsersFile.getPasswordFile(usersFile, user.name())));
+    for (Path file : files) {
+      if (createSecretFile(file)) {
+        createdFiles.add(file);
       }
     }
     return createdFiles;

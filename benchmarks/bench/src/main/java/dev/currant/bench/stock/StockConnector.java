@@ -14,6 +14,7 @@ import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.Delay;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Opens Lettuce connections with the settings of docs/stock-clients.md, and owns them. */
@@ -53,9 +54,11 @@ final class StockConnector implements AutoCloseable {
     RedisURI.Builder builder =
         RedisURI.Builder.redis(address.host(), address.port())
             .withSsl(credentials.tlsTrust() != null);
-    String password = credentials.password();
-    RedisURI uri =
-        (password == null ? builder : builder.withPassword(password.toCharArray())).build();
+    Supplier<String> passwordSupplier = credentials.passwordSupplier();
+    if (passwordSupplier != null) {
+      builder.withAuthentication(credentials.userName(), passwordSupplier.get());
+    }
+    RedisURI uri = builder.build();
     try {
       return Stream.generate(() -> client.connect(ByteArrayCodec.INSTANCE, uri).async())
           .limit(connectionCount)

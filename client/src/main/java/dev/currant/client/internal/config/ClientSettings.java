@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientSettings(
     List<InetSocketAddress> seeds,
     @Nullable String region,
-    @Nullable String password,
+    @Nullable Login login,
     @Nullable TlsConnector tlsConnector,
     boolean allowsPlaintextPassword,
     long nearCacheBytes,
@@ -21,4 +21,15 @@ public record ClientSettings(
     boolean duplicatesFailoverReads,
     Duration connectTimeout,
     Duration coalescingInterval,
-    @Nullable Executor callbackExecutor) {}
+    @Nullable Executor callbackExecutor) {
+
+  /** Picks up a changed password and CA file. It may read files, so no I/O thread calls it. */
+  public void reloadCredentials() {
+    if (login != null) {
+      login.reloadPassword();
+    }
+    if (tlsConnector != null) {
+      tlsConnector.reloadTrust();
+    }
+  }
+}

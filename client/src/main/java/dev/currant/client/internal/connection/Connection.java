@@ -18,7 +18,6 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.HealthState;
 import dev.currant.protocol.resp.ReplyBuffer;
-import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.routing.FailureDetector;
 import dev.currant.protocol.routing.Times;
@@ -65,6 +64,7 @@ public final class Connection {
   private final TopologyRefresher refresher;
   private final ClientClock clock;
   private final NodeChannel channel;
+  private final @Nullable Authenticator authenticator;
   private final ReplyBuffer replies = new ReplyBuffer();
   private boolean awaitingAuthReply;
   private boolean writeBlocked;
@@ -98,10 +98,9 @@ public final class Connection {
     this.channel = new NodeChannel(settings, loop.thread, endpoint.address(), listener);
     this.sender =
         new RequestSender(channel.stream, inFlight, loop.encoder, endpoint.attemptBit(), leases);
-    if (settings.password() != null) {
-      sender.enqueueControlCommand(RespEncoder.encodeCommand("AUTH", settings.password()));
-      awaitingAuthReply = true;
-    }
+    this.authenticator =
+        settings.login() == null ? null : new Authenticator(settings.login(), sender, openedNanos);
+    awaitingAuthReply = authenticator != null;
   }
 
   /** Returns whether the TCP and TLS handshakes are over, so that commands can be sent. */
@@ -139,6 +138,9 @@ public final class Connection {
   public void sendProbe() throws IOException {
     sender.window.recordProbeQueued();
     probeQueuedNanos = clock.getNanos();
+    if (authenticator != null) {
+      authenticator.renewAuthentication(sender, probeQueuedNanos);
+    }
     sender.enqueueControlCommand(refresher.getProbeCommand());
     flushCommands();
     // The clock is read after the system call, so a pause of this process is not charged to it.
@@ -294,6 +296,10 @@ public final class Connection {
     if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {
       listener.reportTopologyVersion(reader.readInteger());
       detector.requestProbe(nowNanos);
+      return;
+    }
+    if (tag == Authenticator.AUTH_TAG && authenticator != null) {
+      authenticator.receiveReply(error);
       return;
     }
     if (tag == RequestEncoder.LEASE_TAG && leases != null) {

@@ -3,10 +3,12 @@ package dev.currant.client.internal.tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -18,10 +20,24 @@ import javax.net.ssl.SSLSocket;
 public final class TlsConnector {
   private static final Integer DNS_NAME_TYPE = 2;
 
-  private final SSLContext context;
+  private final Supplier<SSLContext> contextSupplier;
+  private final Runnable reloadAction;
 
   public TlsConnector(SSLContext context) {
-    this.context = context;
+    this.contextSupplier = () -> context;
+    this.reloadAction = () -> {};
+  }
+
+  /** Trusts the PEM certificates in {@code file}, as of the last {@link #reloadTrust}. */
+  public TlsConnector(Path file) throws IOException {
+    CaFile caFile = new CaFile(file);
+    this.contextSupplier = caFile::getContext;
+    this.reloadAction = caFile::reloadFile;
+  }
+
+  /** Reads the CA file again, if there is one. */
+  public void reloadTrust() {
+    reloadAction.run();
   }
 
   /**
@@ -29,6 +45,8 @@ public final class TlsConnector {
    * socket}.
    */
   public Socket secureSocket(Socket socket, String host) throws IOException {
+    reloadTrust();
+    SSLContext context = contextSupplier.get();
     // A node rejects a server name with an underscore, and no provider sends an address as one.
     String peerHost = isVerifiedByHandshake(host) ? host : socket.getInetAddress().getHostAddress();
     SSLSocket tlsSocket =
@@ -41,7 +59,8 @@ public final class TlsConnector {
   }
 
   public SSLEngine createEngine(InetSocketAddress address) {
-    SSLEngine engine = context.createSSLEngine(address.getHostString(), address.getPort());
+    SSLEngine engine =
+        contextSupplier.get().createSSLEngine(address.getHostString(), address.getPort());
     engine.setUseClientMode(true);
     engine.setSSLParameters(createParameters(address.getHostString()));
     return engine;
@@ -75,7 +94,7 @@ public final class TlsConnector {
   }
 
   private SSLParameters createParameters(String host) {
-    SSLParameters parameters = context.getDefaultSSLParameters();
+    SSLParameters parameters = contextSupplier.get().getDefaultSSLParameters();
     parameters.setEndpointIdentificationAlgorithm(isVerifiedByHandshake(host) ? "HTTPS" : null);
     return parameters;
   }

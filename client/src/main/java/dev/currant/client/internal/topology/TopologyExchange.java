@@ -1,6 +1,7 @@
 package dev.currant.client.internal.topology;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.internal.config.Login;
 import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.transport.NodeChannel;
@@ -23,7 +24,7 @@ final class TopologyExchange {
   }
 
   private final Platform platform;
-  private final @Nullable String password;
+  private final @Nullable Login login;
   private final @Nullable String region;
   private final NodeChannel channel;
   private final ReplyBuffer replies = new ReplyBuffer();
@@ -32,10 +33,10 @@ final class TopologyExchange {
 
   /** Without a {@code region}, it asks for the addresses that the node's own region uses. */
   TopologyExchange(
-      Platform platform, NodeChannel channel, @Nullable String password, @Nullable String region) {
+      Platform platform, NodeChannel channel, @Nullable Login login, @Nullable String region) {
     this.platform = platform;
     this.channel = channel;
-    this.password = password;
+    this.login = login;
     this.region = region;
   }
 
@@ -50,10 +51,11 @@ final class TopologyExchange {
       if (!channel.finishHandshakes()) {
         return null;
       }
-      if (password == null) {
+      if (login == null) {
         requestTopology(region);
       } else {
-        queueCommand(Step.AUTH_REPLY, "AUTH", password);
+        queueCommand(
+            Step.AUTH_REPLY, login.formatCommand(login.getPassword()).toArray(String[]::new));
       }
     } else {
       do {

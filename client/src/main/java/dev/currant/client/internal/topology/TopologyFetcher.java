@@ -113,7 +113,7 @@ public final class TopologyFetcher {
         NodeChannel channel =
             new NodeChannel(
                 settings, loop.thread, resolved.isUnresolved() ? address : resolved, this);
-        exchange = new TopologyExchange(platform, channel, settings.password(), region);
+        exchange = new TopologyExchange(platform, channel, settings.login(), region);
       } catch (IOException exception) {
         failAttempt(exception.toString());
       }

@@ -33,7 +33,7 @@ public final class NodeChannel {
       throw new UnknownHostException(address.getHostString());
     }
     TlsConnector connector = settings.tlsConnector();
-    if (settings.password() != null && connector == null && !settings.allowsPlaintextPassword()) {
+    if (settings.login() != null && connector == null && !settings.allowsPlaintextPassword()) {
       PlaintextPasswords.requireLoopback(address);
     }
     socket = thread.openSocket(address, handler);

@@ -103,7 +103,7 @@ final class JobOperator {
   private void runImporter(CurrantClient client, BlockingProcess process, int sizeBytes)
       throws IOException, InterruptedException {
     PeekingRowReader reader = new PeekingRowReader(input.openReader(sizeBytes));
-    ImportJob job = ImportJob.openJob(client, process, describeInput(reader), restarts);
+    ImportJob job = ImportJob.openJob(client, process, "default", describeInput(reader), restarts);
     context.trace().logLine(job.isResumed() ? "import resumes its job" : "import has a new job");
     Importer.Options options =
         new Importer.Options(

@@ -117,7 +117,7 @@ public final class ClientMachine implements Platform, ClientClock {
     return new ClientSettings(
         seeds,
         ServerCluster.formatRegion(regionIndex),
-        /* password= */ null,
+        /* login= */ null,
         /* tlsConnector= */ null,
         /* allowsPlaintextPassword= */ false,
         context.drawBoolean(nearCacheProbability) ? context.drawElement(NEAR_CACHE_BYTES) : 0,

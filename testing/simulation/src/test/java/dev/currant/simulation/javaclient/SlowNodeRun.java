@@ -184,7 +184,7 @@ final class SlowNodeRun implements ServerWorkload {
         new ClientSettings(
             List.of(cluster.getMachine(0, regionIndex).getAddress()),
             ServerCluster.formatRegion(regionIndex),
-            /* password= */ null,
+            /* login= */ null,
             /* tlsConnector= */ null,
             /* allowsPlaintextPassword= */ false,
             /* nearCacheBytes= */ saturatesClient ? 1 << 20 : 0,

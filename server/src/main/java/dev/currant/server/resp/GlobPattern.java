@@ -1,4 +1,6 @@
-package dev.currant.server.request;
+package dev.currant.server.resp;
+
+import java.io.ByteArrayOutputStream;
 
 /**
  * Matches bytes against {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes.
@@ -10,13 +12,31 @@ public final class GlobPattern {
 
   /** Takes time proportional to the product of both lengths at worst. */
   public static boolean matchesPattern(byte[] pattern, byte[] text) {
+    return matchesPattern(pattern, text, 0, text.length);
+  }
+
+  /** Returns the bytes with which every match of {@code pattern} starts. */
+  public static byte[] getLiteralPrefix(byte[] pattern) {
+    ByteArrayOutputStream prefix = new ByteArrayOutputStream();
+    for (int index = 0; index < pattern.length && "*?[".indexOf(pattern[index]) < 0; index++) {
+      index = skipEscape(pattern, index);
+      prefix.write(pattern[index]);
+    }
+    return prefix.toByteArray();
+  }
+
+  /** Matches the part of {@code text} from {@code startIndex} to {@code endIndex}. */
+  public static boolean matchesPattern(byte[] pattern, byte[] text, int startIndex, int endIndex) {
     int patternIndex = 0;
-    int textIndex = 0;
+    int textIndex = startIndex;
     int indexAfterStar = MISMATCH;
     int starTextIndex = 0;
-    while (textIndex < text.length) {
+    while (textIndex < endIndex) {
       if (patternIndex < pattern.length && pattern[patternIndex] == '*') {
         indexAfterStar = ++patternIndex;
+        if (patternIndex == pattern.length) {
+          return true;
+        }
         starTextIndex = textIndex;
         continue;
       }

@@ -1,4 +1,4 @@
-package dev.currant.server.request;
+package dev.currant.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
