@@ -6,7 +6,9 @@
 
 **Cause.** A token covers the deadline once its session has seen the expiry, but a read compared the deadline only with its node's own clocks. A quorum answer can come before those have reached the token.
 
-**Fix.** A read treats every deadline up to its token's clock as possibly passed: in `AsyncRead`, on the fast path and in scans (`ReaderContext.getStartClock`). It then waits until the expiry is confirmed. A token's own region needs nothing, since that node's session clock already counted.
+**Fix.** A read treats every deadline up to its token's clock as possibly passed: in `AsyncRead`, on the fast path and in scans. It then waits until the expiry is confirmed. A token's own region needs nothing, since that node's session clock already counted.
+
+That first applied to every deadline. A token from a shard that leads by an hour then made each read of a key with a shorter TTL wait for a rewrite that never came, and fail (`CorrectedClockExpiryTest`). It now applies only to final deadlines; the session bound already covers the final row.
 
 **Test.** `ExpirySessionTest`. Without the fix, each of seeds 1 to 8 fails within 2 simulated seconds; with it, none does.
 

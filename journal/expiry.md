@@ -35,6 +35,8 @@ Plain reads are linearizable, so no read may return the value after another has 
 - Treating the deadline as an installation, and waiting until it is settled: correct, but reads wait one hold, about 40 ms.
 - Chosen, `ExpiryClock`: the key expires when W voters' shard times have reached the deadline. A read returns the value if it started before any voter that it hears can have reached it, and "missing" once W voters certainly have. In between it waits. `ExpiryTest` bounds that wait by 8 ms.
 
+The shard's time can differ from Unix time; [bug 901](bug-901-corrected-wall-clocks-shift-expiry.md) added the conversion.
+
 A `QUORUM` read also waits until W streams have passed the deadline, so it rests on no clock. A token covers the deadline once its session has seen "missing".
 A read that started before the deadline and ends after it starts again: the gate did not cover a write just before the deadline, so the key may never have been missing.
 A read replica cannot request a rewrite, and forwards the read of an overdue row that is not final.

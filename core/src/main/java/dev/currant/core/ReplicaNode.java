@@ -279,6 +279,16 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public long getShardLeadMillis() {
+    return local.deadlineClock.getShardLeadMillis(local.getNowNanos());
+  }
+
+  @Override
+  public long getUnixMillis() {
+    return local.deadlineClock.getUnixMillis(local.getNowNanos());
+  }
+
+  @Override
   public long getShardClock() {
     return local.clock.readClock();
   }

@@ -151,11 +151,12 @@ final class ClusterReader {
     }
   }
 
-  /** Returns whether the cluster's clock, not the local one, may have passed the row's deadline. */
+  /** Returns whether the cluster's clock or the local one may have passed the row's deadline. */
   boolean mayHaveExpired(Row row) {
     return row.isExpiredAt(
-        runtime.getMonotonicNanos()
-            + Objects.requireNonNullElse(clockOffsetNanos, 0L)
+        Math.max(
+                runtime.getWallNanos(),
+                runtime.getMonotonicNanos() + Objects.requireNonNullElse(clockOffsetNanos, 0L))
             + CLOCK_MARGIN_NANOS);
   }
 

@@ -207,7 +207,9 @@ final class RowSender {
   private void startAttempt(Row fileRow, long maxReplacedVersion) throws InterruptedException {
     Row row = fileRow;
     if (!row.attributes().isEmpty()) {
+      // A shard's clock may lead the Unix time. If either clock is in doubt, the shard decides.
       if (mode == WriteMode.REPLACE
+          && row.isExpiredAt(runtime.getWallNanos())
           && row.isExpiredAt(versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue())) {
         row = row.toExpired();
       }

@@ -26,6 +26,10 @@ public interface TransferRuntime {
 
   long getMonotonicNanos();
 
+  default long getWallNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+  }
+
   /** Returns at once if {@code durationNanos} is not positive. */
   void sleepNanos(long durationNanos) throws InterruptedException;
 

@@ -141,6 +141,12 @@ public interface Replica {
    */
   long getShardClock();
 
+  /** Returns the time by which keys expire: that of a majority of the voters. Thread-safe. */
+  long getUnixMillis();
+
+  /** Returns how far {@link #getShardClock} is ahead of {@link #getUnixMillis}. Thread-safe. */
+  long getShardLeadMillis();
+
   /** Returns how long ago the client sent {@code write}. Works in every state. Thread-safe. */
   long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write);
 

@@ -41,6 +41,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   /** A row whose deadline is at most this clock may have expired before the read started. */
   private long startClock;
 
+  /** Read after {@link #startClock}, and fixed with it, so that a clock step changes no verdict. */
+  private long shardLeadMillis;
+
   private long nextRewriteRequestNanos = Times.DISTANT_PAST;
 
   /** The highest {@link WaitingRead.Permit#minVersion} so far. */
@@ -62,7 +65,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.check = check;
     this.arrivalNanos = check.nowNanos;
     this.timeoutEndNanos = arrivalNanos + options.timeoutNanos;
-    this.startClock = context.getStartClock(arrivalNanos, options);
+    this.startClock = context.shared.gate.expiryClock.getHighestClock(arrivalNanos);
+    this.shardLeadMillis = context.getShardLeadMillis(arrivalNanos);
     this.callback = callback;
     this.waitStartNanos = arrivalNanos;
     this.selector =
@@ -190,21 +194,28 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else if (isPastDeadline() && !row.isDeadlineFinal()) {
       awaitRewrite(onRead);
     } else if (!isPastDeadline()
-        && row.getDeadlineClock() <= context.getUnexpiredClock(arrivalNanos, options)) {
+        && row.getDeadlineClock(shardLeadMillis) <= context.getUnexpiredClock(arrivalNanos)) {
       restartRead();
     } else {
       onRead.run();
     }
   }
 
+  /**
+   * The session's clock covers each expiry that it has seen, without any timing assumption. Only a
+   * final deadline can have been seen to pass, and a token from another shard may be far ahead.
+   */
   private boolean isPastDeadline() {
-    return result.row.getDeadlineClock() <= startClock && !options.includesExpiredRows;
+    long sessionClock = result.row.isDeadlineFinal() ? options.sessionClock : 0;
+    return result.row.getDeadlineClock(shardLeadMillis) <= Math.max(startClock, sessionClock)
+        && !options.includesExpiredRows;
   }
 
   /** The deadline has come during the read. A write that the gate did not cover may precede it. */
   private void restartRead() {
-    startClock = context.getUnexpiredClock(context.shared.local.getNowNanos(), options);
+    startClock = context.getUnexpiredClock(context.shared.local.getNowNanos());
     arrivalNanos = context.shared.local.getNowNanos();
+    shardLeadMillis = context.getShardLeadMillis(arrivalNanos);
     options.timeoutNanos = Math.max(0, timeoutEndNanos - arrivalNanos);
     options.provenByEcho = false;
     check.measureGap(
@@ -253,7 +264,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private long computeExpiryCheckNanos() {
     ExpiryClock clock = context.shared.gate.expiryClock;
-    long deadlineClock = result.row.getDeadlineClock();
+    long deadlineClock = result.row.getDeadlineClock(shardLeadMillis);
     long nowNanos = context.shared.local.getNowNanos();
     return clock.tryConfirmExpiry(deadlineClock, options.quorum, nowNanos)
         ? Times.DISTANT_PAST

@@ -89,7 +89,7 @@ final class GatedReader implements ReplicaReader {
   }
 
   private boolean tryAcceptExpiringRow(RequestOptions options, ReadResult result) {
-    long deadlineClock = result.row.getDeadlineClock();
+    long deadlineClock = result.row.getDeadlineClock(context.getShardLeadMillis(batchNanos));
     if (options.includesExpiredRows
         || deadlineClock > context.getUnexpiredClock(batchNanos, options)) {
       return context.scorer.tryAccept(result, check);

@@ -34,16 +34,17 @@ final class ReaderContext {
   }
 
   /** Returns a clock above which no deadline has passed for a read that starts at {@code nanos}. */
-  long getUnexpiredClock(long nanos, RequestOptions options) {
-    return Math.max(getStartClock(nanos, options), shared.local.getSessionClock());
+  long getUnexpiredClock(long nanos) {
+    return Math.max(shared.gate.expiryClock.getHighestClock(nanos), shared.local.getSessionClock());
   }
 
-  /**
-   * Returns the highest deadline that another copy may have reported as passed by {@code nanos}.
-   * The session's clock covers each expiry that it has seen, without any timing assumption.
-   */
-  long getStartClock(long nanos, RequestOptions options) {
-    return Math.max(shared.gate.expiryClock.getHighestClock(nanos), options.sessionClock);
+  /** As the other overload, and at least every deadline that the session has seen pass. */
+  long getUnexpiredClock(long nanos, RequestOptions options) {
+    return Math.max(getUnexpiredClock(nanos), options.sessionClock);
+  }
+
+  long getShardLeadMillis(long nanos) {
+    return shared.local.deadlineClock.getShardLeadMillis(nanos);
   }
 
   GateCheck createCheck() {

@@ -13,6 +13,7 @@ import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.time.DeadlineClock;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
@@ -25,6 +26,7 @@ public final class LocalReplica {
   public final ReplicaConfig config;
   public final ReplicaEnvironment environment;
   public final HybridClock clock;
+  public final DeadlineClock deadlineClock;
   public final VoterWallClocks wallClocks;
   public final LeaseGrantor leases;
   public final PurgeBound purgeBound;
@@ -69,6 +71,7 @@ public final class LocalReplica {
     this.config = config;
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
+    this.deadlineClock = new DeadlineClock(clock);
     this.wallClocks = new VoterWallClocks(config.replicaCount(), config.replicaIndex());
     this.startClock = recovered.clock() + HybridClock.RESERVATION_NANOS;
     this.leases = new LeaseGrantor(config, getNowNanos());

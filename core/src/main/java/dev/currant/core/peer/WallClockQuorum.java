@@ -8,7 +8,8 @@ import java.util.Arrays;
 /**
  * Moves the shard's time toward the latest time that a majority of the replicas' wall clocks have
  * reached. The shard's time cannot step back, so no single clock may move it ahead. See
- * journal/clocks-and-versions.md. Owned by the replica thread.
+ * journal/clocks-and-versions.md. Also gives that time to the deadline clock. Owned by the replica
+ * thread.
  */
 public final class WallClockQuorum {
   private static final long AGREEMENT_NANOS = Times.SECOND;
@@ -18,8 +19,9 @@ public final class WallClockQuorum {
   private final LocalReplica local;
   private final PeerSet peers;
 
-  /** For each replica: a lower bound of its wall time minus the local monotonic time. */
+  // For each voter: bounds of its wall time minus the local monotonic time.
   private final long[] lowestOffsets;
+  private final long[] highestOffsets;
 
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
   private long steppingEndNanos = Times.DISTANT_FUTURE;
@@ -30,10 +32,12 @@ public final class WallClockQuorum {
     this.local = local;
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
+    this.highestOffsets = new long[local.config.replicaCount()];
   }
 
-  public void adjustShardTime(long nowNanos) {
-    boolean stepping = nowNanos < steppingEndNanos;
+  /** A read replica adjusts only its deadline clock. */
+  public void adjustClocks(long nowNanos) {
+    boolean stepping = nowNanos < steppingEndNanos && !local.config.isReadReplica();
     if (!stepping && nowNanos < nextUpdateNanos) {
       return;
     }
@@ -41,6 +45,11 @@ public final class WallClockQuorum {
     int majorityCount = local.config.replicaCount() / 2 + 1;
     int majorityIndex = collectSortedOffsets(nowNanos) - majorityCount;
     if (majorityIndex < 0) {
+      return;
+    }
+    local.deadlineClock.setWallOffsets(
+        lowestOffsets[majorityIndex], highestOffsets[majorityCount - 1]);
+    if (local.config.isReadReplica()) {
       return;
     }
     // A peer's bound lacks the clock error, so the local clock is preferred while it agrees.
@@ -64,20 +73,30 @@ public final class WallClockQuorum {
     }
   }
 
-  /** Returns the number of replicas whose wall clock is known. */
+  /** Returns the number of voters whose wall clock is known. */
   private int collectSortedOffsets(long nowNanos) {
-    lowestOffsets[0] = local.clock.getWallOffsetNanos();
-    int knownCount = 1;
+    int knownCount = 0;
+    if (!local.config.isReadReplica()) {
+      lowestOffsets[0] = local.clock.getWallOffsetNanos();
+      highestOffsets[0] = lowestOffsets[0];
+      knownCount++;
+    }
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       long sample = peer.clock.getReport(nowNanos);
       if (status != null && sample != WindowedMaximum.EMPTY) {
         lowestOffsets[knownCount] =
             status.wallOffsetNanos() + peer.clock.raiseToLowestOffset(sample, nowNanos);
+        highestOffsets[knownCount] =
+            status.wallOffsetNanos()
+                + (peer.clock.hasOffset(nowNanos)
+                    ? peer.clock.getHighestOffset(nowNanos)
+                    : sample + local.config.maxHoldNanos());
         knownCount++;
       }
     }
     Arrays.sort(lowestOffsets, 0, knownCount);
+    Arrays.sort(highestOffsets, 0, knownCount);
     return knownCount;
   }
 }

@@ -88,8 +88,8 @@ public final class Recovery {
 
   /** Takes every transition whose condition holds. */
   public void advanceState(long nowNanos) {
+    wallClocks.adjustClocks(nowNanos);
     if (!local.config.isReadReplica()) {
-      wallClocks.adjustShardTime(nowNanos);
       diskEvidence.observeWallClock(nowNanos);
     }
     while (tryTransition(nowNanos)) {

@@ -340,7 +340,7 @@ public final class WriteCoordinator {
     }
     applySlotView();
     long stamp = chooseStamp(write, nowNanos);
-    Payload payload = write.createPayload(stamp);
+    Payload payload = write.createPayload(stamp, local.deadlineClock.getUnixMillis(nowNanos));
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
     if (local.slots.refusesWrite(payload)) {
       write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);

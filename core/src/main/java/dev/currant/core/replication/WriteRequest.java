@@ -11,7 +11,6 @@ import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -110,13 +109,13 @@ final class WriteRequest {
     return rowCount;
   }
 
-  /** Moves the content into the result. */
-  Payload createPayload(long stamp) {
+  /** Moves the content into the result. A TTL counts from {@code unixMillis}. */
+  Payload createPayload(long stamp, long unixMillis) {
     long version = backfill ? Versions.computeBackfillVersion(stamp) : stamp;
     Content rows = Objects.requireNonNull(content, "the content was released");
     content = null;
     return switch (rows) {
-      case SingleRow row -> new Entry(row.key, row.value, version, computeAttributes(stamp));
+      case SingleRow row -> new Entry(row.key, row.value, version, computeAttributes(unixMillis));
       case Stamps stamps ->
           new Entry(
               stamps.key, null, version + (Versions.REPLICA_INDEX_MASK + 1) * (stamps.count - 1));
@@ -124,10 +123,9 @@ final class WriteRequest {
     };
   }
 
-  private RowAttributes computeAttributes(long stamp) {
-    long stampMillis = TimeUnit.NANOSECONDS.toMillis(stamp);
+  private RowAttributes computeAttributes(long unixMillis) {
     return ttlMillis > 0
-        ? attributes.withDeadline(stampMillis + Math.min(ttlMillis, Long.MAX_VALUE - stampMillis))
+        ? attributes.withDeadline(unixMillis + Math.min(ttlMillis, Long.MAX_VALUE - unixMillis))
         : attributes;
   }
 

@@ -3,6 +3,7 @@ package dev.currant.core.sequencer;
 import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowAttributes;
+import dev.currant.core.time.DeadlineClock;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
@@ -27,17 +28,37 @@ final class BatchEvaluator {
   private final long purgeBound;
   private final long stamp;
   private final UpdateEvaluator evaluator;
+  private final long shardLeadMillis;
   private long lastVersion;
   private boolean isDeadlineFinal;
+  private long finalLeadMillis;
 
   /** A {@code base} without a value has at least the version {@code purgeBound}, as in a read. */
-  BatchEvaluator(Entry base, long purgeBound, long stamp) {
+  BatchEvaluator(Entry base, long purgeBound, long stamp, DeadlineClock clock, long nowNanos) {
     this.base = base;
     this.purgeBound = purgeBound;
     this.stamp = stamp;
-    this.evaluator = new UpdateEvaluator(describeState(base, purgeBound, stamp), stamp);
-    this.isDeadlineFinal =
-        base.getAttributes().isDeadlineFinal() && !base.getAttributes().isExpiredAt(stamp);
+    this.shardLeadMillis = clock.getShardLeadMillis(nowNanos);
+    RowAttributes attributes = base.getAttributes();
+    // Reads judge a final deadline by the shard's time, so the Unix time must not overrule that.
+    boolean hasExpired =
+        attributes.isDeadlineFinal() && attributes.isExpiredAt(stamp, shardLeadMillis);
+    this.isDeadlineFinal = attributes.isDeadlineFinal() && !hasExpired;
+    long unixMillis = clock.getUnixMillis(nowNanos);
+    if (isDeadlineFinal) {
+      finalLeadMillis = attributes.finalLeadMillis();
+      unixMillis = Math.min(unixMillis, attributes.deadlineMillis() - 1);
+    }
+    KeyState state =
+        new KeyState(
+            base.getValue(),
+            attributes.isHash(),
+            hasExpired ? unixMillis : attributes.deadlineMillis(),
+            attributes.sequence(),
+            Math.max(
+                hasExpired ? Versions.computeExpiredVersion(base.getVersion()) : base.getVersion(),
+                purgeBound));
+    this.evaluator = new UpdateEvaluator(state, stamp, unixMillis);
     this.lastVersion = stamp;
   }
 
@@ -76,7 +97,7 @@ final class BatchEvaluator {
         // A read may already have reported the expiry by the time that this result commits.
         attempt.sendFailure(
             OutcomeRecord.Kind.DEFERRED,
-            base.getAttributes().getDeadlineClock(),
+            base.getAttributes().getDeadlineClock(shardLeadMillis),
             "the key is about to expire");
         continue;
       }
@@ -132,7 +153,12 @@ final class BatchEvaluator {
    * Makes the result's deadline final if it is at most {@code clock}. Call it after the updates.
    */
   void finalizeDeadlineThrough(long clock) {
-    isDeadlineFinal |= RowAttributes.convertToClock(evaluator.getState().deadlineMillis()) <= clock;
+    long deadlineMillis = evaluator.getState().deadlineMillis();
+    if (!isDeadlineFinal
+        && RowAttributes.convertToClock(deadlineMillis, shardLeadMillis) <= clock) {
+      isDeadlineFinal = true;
+      finalLeadMillis = shardLeadMillis;
+    }
   }
 
   Entry createResult(long version) {
@@ -153,20 +179,7 @@ final class BatchEvaluator {
             state.sequence(),
             lastVersion == stamp
                 ? Math.max(originalVersion, purgeBound)
-                : RowAttributes.NO_ORIGINAL_VERSION));
-  }
-
-  private static KeyState describeState(Entry row, long purgeBound, long stamp) {
-    RowAttributes attributes = row.getAttributes();
-    long version =
-        attributes.isDeadlineFinal() && attributes.isExpiredAt(stamp)
-            ? Versions.computeExpiredVersion(row.getVersion())
-            : row.getVersion();
-    return new KeyState(
-        row.getValue(),
-        attributes.isHash(),
-        attributes.deadlineMillis(),
-        attributes.sequence(),
-        Math.max(version, purgeBound));
+                : RowAttributes.NO_ORIGINAL_VERSION,
+            finalLeadMillis));
   }
 }

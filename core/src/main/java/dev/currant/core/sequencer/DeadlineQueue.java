@@ -22,8 +22,8 @@ final class DeadlineQueue {
   }
 
   /** Returns {@link Long#MAX_VALUE} if the queue is empty. */
-  long getFirstClock() {
-    return deadlines.isEmpty() ? Long.MAX_VALUE : deadlines.first().getDeadlineClock();
+  long getFirstUnixNanos() {
+    return deadlines.isEmpty() ? Long.MAX_VALUE : deadlines.first().getDeadlineUnixNanos();
   }
 
   KeyDeadline removeFirst() {

@@ -31,6 +31,7 @@ final class DeadlineScan {
   private final LocalReplica local;
   private final Consumer<KeyDeadline> deadlineConsumer;
   private byte[] cursor = FIRST_CURSOR;
+  private long lastThroughMillis;
   private long nextPageNanos = Times.DISTANT_PAST;
 
   DeadlineScan(LocalReplica local, Consumer<KeyDeadline> deadlineConsumer) {
@@ -38,11 +39,14 @@ final class DeadlineScan {
     this.deadlineConsumer = deadlineConsumer;
   }
 
-  /** Requests the next page of deadlines up to {@code throughClock}, if one is due. */
-  void pollScan(long throughClock, Mode mode, long nowNanos) {
+  /** Requests the next page of deadlines up to {@code throughUnixNanos}, if one is due. */
+  void pollScan(long throughUnixNanos, Mode mode, long nowNanos) {
     RowStore store = local.environment.rowStore();
-    long throughMillis = TimeUnit.NANOSECONDS.toMillis(throughClock);
+    long throughMillis = TimeUnit.NANOSECONDS.toMillis(throughUnixNanos);
     if (nowNanos >= nextPageNanos && store.getDeadlineIndexStartMillis() <= throughMillis) {
+      // After the deadline clock has stepped back, new deadlines lie behind the cursor.
+      cursor = throughMillis < lastThroughMillis ? FIRST_CURSOR : cursor;
+      lastThroughMillis = throughMillis;
       nextPageNanos = Times.DISTANT_FUTURE;
       store.loadDeadlines(
           cursor, throughMillis, page -> local.executeUnlessStopped(() -> receivePage(page, mode)));

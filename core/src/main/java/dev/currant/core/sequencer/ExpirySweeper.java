@@ -88,11 +88,14 @@ public final class ExpirySweeper {
   /** Queues the near deadlines of a payload that has become visible. */
   public void observeInstallation(Payload payload) {
     if (payload.hasAttributes() && !local.config.isReadReplica()) {
-      long endClock = local.clock.getLastClock() + INDEX_DELAY_NANOS + LOOKAHEAD_NANOS;
+      long endUnixNanos =
+          local.deadlineClock.getUnixNanos(local.getNowNanos())
+              + INDEX_DELAY_NANOS
+              + LOOKAHEAD_NANOS;
       for (Entry row : payload.getEntries()) {
-        if (row.getAttributes().isExpiredAt(endClock)) {
-          (row.getAttributes().isDeadlineFinal() ? deletions : finalizations)
-              .addDeadline(new KeyDeadline(row.getAttributes().deadlineMillis(), row.getKey()));
+        KeyDeadline deadline = new KeyDeadline(row.getAttributes().deadlineMillis(), row.getKey());
+        if (deadline.getDeadlineUnixNanos() <= endUnixNanos) {
+          (row.getAttributes().isDeadlineFinal() ? deletions : finalizations).addDeadline(deadline);
         }
       }
     }
@@ -117,7 +120,7 @@ public final class ExpirySweeper {
 
   /** Returns for how long the earliest queued row has been overdue. */
   public long getLagNanos(long nowNanos) {
-    return Math.max(0, local.clock.getClockAt(nowNanos) - deletions.getFirstClock());
+    return Math.max(0, local.deadlineClock.getUnixNanos(nowNanos) - deletions.getFirstUnixNanos());
   }
 
   /** Requests the rewrites that are due, and returns when to call it again. */
@@ -125,22 +128,22 @@ public final class ExpirySweeper {
     if (local.getState() != ReplicaState.SERVING) {
       return Times.DISTANT_FUTURE;
     }
-    long clock = local.clock.getClockAt(nowNanos);
+    long unixNanos = local.deadlineClock.getUnixNanos(nowNanos);
     if (nowNanos >= nextSweepNanos) {
       nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
       boolean isSequencer = updates.isSequencer(nowNanos);
       if (!finalizations.isHalfFull()) {
-        upcomingScan.pollScan(clock + LOOKAHEAD_NANOS, DeadlineScan.Mode.CONTINUE, nowNanos);
+        upcomingScan.pollScan(unixNanos + LOOKAHEAD_NANOS, DeadlineScan.Mode.CONTINUE, nowNanos);
       }
       if (!deletions.isHalfFull()) {
         overdueScan.pollScan(
-            clock - RETRY_DELAY_NANOS,
+            unixNanos - RETRY_DELAY_NANOS,
             isSequencer ? DeadlineScan.Mode.REPEAT : DeadlineScan.Mode.CLEAN,
             nowNanos);
       }
       for (int count = 0; count < MAX_KEYS_PER_SWEEP; count++) {
         if (!tryStartRequestedDeletion()
-            && !(isSequencer ? tryStartRewrite(clock, nowNanos) : tryDropDeadline(clock))) {
+            && !(isSequencer ? tryStartRewrite(unixNanos, nowNanos) : tryDropDeadline(unixNanos))) {
           break;
         }
       }
@@ -148,13 +151,15 @@ public final class ExpirySweeper {
     if (!requestedKeys.isEmpty()) {
       return nextSweepNanos;
     }
-    long firstClock = Math.min(finalizations.getFirstClock(), deletions.getFirstClock());
-    if (firstClock == Long.MAX_VALUE) {
+    long firstUnixNanos =
+        Math.min(finalizations.getFirstUnixNanos(), deletions.getFirstUnixNanos());
+    if (firstUnixNanos == Long.MAX_VALUE) {
       return Times.DISTANT_FUTURE;
     }
-    long dueClock =
-        Math.min(firstClock, finalizations.getFirstClock() - computeLeadNanos(peers, nowNanos));
-    return Math.max(nextSweepNanos, nowNanos + dueClock - clock);
+    long dueUnixNanos =
+        Math.min(
+            firstUnixNanos, finalizations.getFirstUnixNanos() - computeLeadNanos(peers, nowNanos));
+    return Math.max(nextSweepNanos, nowNanos + dueUnixNanos - unixNanos);
   }
 
   private boolean tryStartRequestedDeletion() {
@@ -170,14 +175,14 @@ public final class ExpirySweeper {
   }
 
   /** Finalizations come first, because reads wait for a late one. */
-  private boolean tryStartRewrite(long clock, long nowNanos) {
-    if (finalizations.getFirstClock() <= clock) {
+  private boolean tryStartRewrite(long unixNanos, long nowNanos) {
+    if (finalizations.getFirstUnixNanos() <= unixNanos) {
       deletions.addDeadline(finalizations.removeFirst());
     } else if (!hasRewriteCapacity()) {
       return false;
-    } else if (finalizations.getFirstClock() <= clock + computeLeadNanos(peers, nowNanos)) {
+    } else if (finalizations.getFirstUnixNanos() <= unixNanos + computeLeadNanos(peers, nowNanos)) {
       new Rewrite(finalizations.removeFirst().key(), /* isDeletion= */ false).lookUpRow();
-    } else if (deletions.getFirstClock() <= clock) {
+    } else if (deletions.getFirstUnixNanos() <= unixNanos) {
       startDeletion(deletions.removeFirst().key());
     } else {
       return false;
@@ -185,9 +190,10 @@ public final class ExpirySweeper {
     return true;
   }
 
-  private boolean tryDropDeadline(long clock) {
-    DeadlineQueue queue = finalizations.getFirstClock() <= clock ? finalizations : deletions;
-    boolean isDue = queue.getFirstClock() <= clock;
+  private boolean tryDropDeadline(long unixNanos) {
+    DeadlineQueue queue =
+        finalizations.getFirstUnixNanos() <= unixNanos ? finalizations : deletions;
+    boolean isDue = queue.getFirstUnixNanos() <= unixNanos;
     if (isDue) {
       queue.removeFirst();
     }
@@ -227,7 +233,14 @@ public final class ExpirySweeper {
       lookupCount--;
       long nowNanos = local.getNowNanos();
       long leadNanos = row.isDeadlineFinal() ? 0 : computeLeadNanos(peers, nowNanos);
-      if (row.getDeadlineClock() > local.clock.getClockAt(nowNanos) + leadNanos) {
+      long deadlineClock = row.getDeadlineClock(local.deadlineClock.getShardLeadMillis(nowNanos));
+      long remainingNanos = deadlineClock - local.clock.getClockAt(nowNanos);
+      if (remainingNanos > leadNanos) {
+        if (row.isDeadlineFinal() && isDeletion) {
+          // The deadline clock has gained on the shard's time since the deadline became final.
+          long dueMillis = local.deadlineClock.getUnixMillis(nowNanos + remainingNanos) + 1;
+          deletions.addDeadline(new KeyDeadline(dueMillis, key));
+        }
         releaseResources();
         return;
       }

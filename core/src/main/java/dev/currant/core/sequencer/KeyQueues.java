@@ -102,7 +102,7 @@ final class KeyQueues {
         base.getValue() != null
             ? 0
             : local.slots.getView().getPurgeBound(base.getSlot(), local.purgeBound.getKnownBound());
-    return new BatchEvaluator(base, purgeBound, stamp);
+    return new BatchEvaluator(base, purgeBound, stamp, local.deadlineClock, local.getNowNanos());
   }
 
   private void observePayload(Payload payload) {

@@ -86,7 +86,12 @@ final class UnchangedRowReader {
     private void sendReplies(Entry row) {
       readBytes -= rowBytes;
       BatchEvaluator evaluator =
-          new BatchEvaluator(row, /* purgeBound= */ 0, local.clock.readClock());
+          new BatchEvaluator(
+              row,
+              /* purgeBound= */ 0,
+              local.clock.readClock(),
+              local.deadlineClock,
+              local.getNowNanos());
       for (Attempt attempt : attempts) {
         List<UpdateReply> replies = evaluator.evaluateIfUnchanged(attempt);
         if (replies == null) {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 /** A key and the deadline that its row had, in Unix milliseconds. Ordered by deadline. */
 @SuppressWarnings("ArrayRecordComponent") // Compared only by compareTo, and never modified.
 public record KeyDeadline(long deadlineMillis, byte[] key) implements Comparable<KeyDeadline> {
-  public long getDeadlineClock() {
-    return RowAttributes.convertToClock(deadlineMillis);
+  public long getDeadlineUnixNanos() {
+    return RowAttributes.convertToClock(deadlineMillis, /* leadMillis= */ 0);
   }
 
   @Override

@@ -32,12 +32,13 @@ public class Row {
   /** Set by the reader. Disk reads with different ids take turns. */
   public long clientId;
 
-  /** The flags of {@link RowHeader}. The next three fields are valid only with their flags. */
+  /** The flags of {@link RowHeader}. The next four fields are valid only with their flags. */
   private int headerFlags;
 
   private long deadlineMillis;
   private long sequence;
   private long originalVersion;
+  private long finalLeadMillis;
 
   /** A store sets the attributes before it calls {@link #reserveValue}. */
   public final void setAttributes(RowAttributes attributes) {
@@ -45,16 +46,22 @@ public class Row {
         RowHeader.computeFlags(attributes),
         attributes.deadlineMillis(),
         attributes.sequence(),
-        attributes.originalVersion());
+        attributes.originalVersion(),
+        attributes.finalLeadMillis());
   }
 
   /** As the other overload, from the flags and fields of a {@link RowHeader}. */
   public final void setAttributes(
-      int flags, long newDeadlineMillis, long newSequence, long newOriginalVersion) {
+      int flags,
+      long newDeadlineMillis,
+      long newSequence,
+      long newOriginalVersion,
+      long newFinalLeadMillis) {
     headerFlags = flags;
     deadlineMillis = newDeadlineMillis;
     sequence = newSequence;
     originalVersion = newOriginalVersion;
+    finalLeadMillis = newFinalLeadMillis;
   }
 
   public final void clearAttributes() {
@@ -71,7 +78,8 @@ public class Row {
             getDeadlineMillis(),
             isDeadlineFinal(),
             getSequence(),
-            getOriginalVersion());
+            getOriginalVersion(),
+            getFinalLeadMillis());
   }
 
   public final boolean isPlain() {
@@ -99,8 +107,13 @@ public class Row {
   }
 
   /** See {@link RowAttributes#getDeadlineClock}. */
-  public final long getDeadlineClock() {
-    return RowAttributes.convertToClock(getDeadlineMillis());
+  public final long getDeadlineClock(long shardLeadMillis) {
+    return RowAttributes.convertToClock(
+        getDeadlineMillis(), isDeadlineFinal() ? getFinalLeadMillis() : shardLeadMillis);
+  }
+
+  private long getFinalLeadMillis() {
+    return (headerFlags & RowHeader.HAS_FINAL_LEAD) == 0 ? 0 : finalLeadMillis;
   }
 
   /** See {@link RowAttributes#originalVersion}. */

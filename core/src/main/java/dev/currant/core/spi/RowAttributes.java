@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param sequence the client's {@code SEQUENCE} number, or {@link #NO_SEQUENCE}
  * @param originalVersion on a rewrite, the version that the key got from its last write or update;
  *     otherwise {@link #NO_ORIGINAL_VERSION}
+ * @param finalLeadMillis the shard's time minus the Unix time when the deadline became final;
+ *     otherwise 0
  */
 public record RowAttributes(
     boolean isResult,
@@ -21,7 +23,8 @@ public record RowAttributes(
     long deadlineMillis,
     boolean isDeadlineFinal,
     long sequence,
-    long originalVersion) {
+    long originalVersion,
+    long finalLeadMillis) {
   public static final long NO_DEADLINE = KeyAttributes.NO_DEADLINE;
   public static final long NO_SEQUENCE = KeyAttributes.NO_SEQUENCE;
   public static final long NO_ORIGINAL_VERSION = -1;
@@ -37,7 +40,7 @@ public record RowAttributes(
       long deadlineMillis,
       boolean isDeadlineFinal,
       long sequence) {
-    this(isResult, isHash, deadlineMillis, isDeadlineFinal, sequence, NO_ORIGINAL_VERSION);
+    this(isResult, isHash, deadlineMillis, isDeadlineFinal, sequence, NO_ORIGINAL_VERSION, 0);
   }
 
   /** Returns whether the row is a result to which no client's update was applied. */
@@ -65,20 +68,25 @@ public record RowAttributes(
     return sequence != NO_SEQUENCE;
   }
 
-  /** Returns the deadline in the unit of stamps, or {@link Long#MAX_VALUE} if there is none. */
-  public long getDeadlineClock() {
-    return convertToClock(deadlineMillis);
+  /**
+   * Returns the deadline in the shard's time, or {@link Long#MAX_VALUE} if there is none.
+   *
+   * @param shardLeadMillis the shard's time minus the Unix time now. A final deadline ignores it.
+   */
+  public long getDeadlineClock(long shardLeadMillis) {
+    return convertToClock(deadlineMillis, isDeadlineFinal ? finalLeadMillis : shardLeadMillis);
   }
 
-  /** As {@link #getDeadlineClock}. */
-  public static long convertToClock(long deadlineMillis) {
+  /** Returns the deadline in the nanoseconds of a clock that is {@code leadMillis} ahead. */
+  public static long convertToClock(long deadlineMillis, long leadMillis) {
     return deadlineMillis == NO_DEADLINE
         ? Long.MAX_VALUE
-        : TimeUnit.MILLISECONDS.toNanos(deadlineMillis);
+        : TimeUnit.MILLISECONDS.toNanos(Math.min(deadlineMillis, Long.MAX_VALUE / 2) + leadMillis);
   }
 
-  public boolean isExpiredAt(long clock) {
-    return getDeadlineClock() <= clock;
+  /** See {@link #getDeadlineClock}. */
+  public boolean isExpiredAt(long clock, long shardLeadMillis) {
+    return getDeadlineClock(shardLeadMillis) <= clock;
   }
 
   public RowAttributes withResult(boolean result) {
@@ -88,26 +96,46 @@ public record RowAttributes(
         deadlineMillis,
         isDeadlineFinal,
         sequence,
-        result ? originalVersion : NO_ORIGINAL_VERSION);
+        result ? originalVersion : NO_ORIGINAL_VERSION,
+        finalLeadMillis);
   }
 
   public RowAttributes withHash(boolean hash) {
     return new RowAttributes(
-        isResult, hash, deadlineMillis, isDeadlineFinal, sequence, originalVersion);
+        isResult,
+        hash,
+        deadlineMillis,
+        isDeadlineFinal,
+        sequence,
+        originalVersion,
+        finalLeadMillis);
   }
 
   /** The new deadline is not final. */
   public RowAttributes withDeadline(long newDeadlineMillis) {
-    return new RowAttributes(isResult, isHash, newDeadlineMillis, false, sequence, originalVersion);
+    return new RowAttributes(
+        isResult, isHash, newDeadlineMillis, false, sequence, originalVersion, 0);
   }
 
   public RowAttributes withFinalDeadline() {
     return new RowAttributes(
-        isResult, isHash, deadlineMillis, hasDeadline(), sequence, originalVersion);
+        isResult,
+        isHash,
+        deadlineMillis,
+        hasDeadline(),
+        sequence,
+        originalVersion,
+        finalLeadMillis);
   }
 
   public RowAttributes withSequence(long newSequence) {
     return new RowAttributes(
-        isResult, isHash, deadlineMillis, isDeadlineFinal, newSequence, originalVersion);
+        isResult,
+        isHash,
+        deadlineMillis,
+        isDeadlineFinal,
+        newSequence,
+        originalVersion,
+        finalLeadMillis);
   }
 }

@@ -4,8 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The encoding of {@link RowAttributes}: a byte of flags, and then one big-endian field for each
- * flag that has one, in the order of the flags. A plain row has no header. The flag 128 is
- * unassigned, and decoders refuse it.
+ * flag that has one, in the order of the flags. A plain row has no header.
  */
 public final class RowHeader {
   public static final int TOMBSTONE = 1;
@@ -22,9 +21,12 @@ public final class RowHeader {
   /** The field is the original version: 8 bytes. */
   public static final int REWRITE = 64;
 
+  /** The field is {@link RowAttributes#finalLeadMillis}, which is not 0: 8 bytes. */
+  public static final int HAS_FINAL_LEAD = 128;
+
   public static final int DEADLINE_OFFSET = 1;
 
-  private static final int ALL_FLAGS = 2 * REWRITE - 1;
+  private static final int ALL_FLAGS = 2 * HAS_FINAL_LEAD - 1;
 
   public static final int MAX_BYTES = computeSize(ALL_FLAGS);
 
@@ -37,7 +39,8 @@ public final class RowHeader {
         | (attributes.isDeadlineFinal() ? FINAL_DEADLINE : 0)
         | (attributes.hasDeadline() ? HAS_DEADLINE : 0)
         | (attributes.hasSequence() ? HAS_SEQUENCE : 0)
-        | (attributes.isRewrite() ? REWRITE : 0);
+        | (attributes.isRewrite() ? REWRITE : 0)
+        | (attributes.isDeadlineFinal() && attributes.finalLeadMillis() != 0 ? HAS_FINAL_LEAD : 0);
   }
 
   public static int computeSequenceOffset(int flags) {
@@ -45,6 +48,10 @@ public final class RowHeader {
   }
 
   public static int computeSize(int flags) {
+    return computeFinalLeadOffset(flags) + ((flags & HAS_FINAL_LEAD) == 0 ? 0 : Long.BYTES);
+  }
+
+  public static int computeFinalLeadOffset(int flags) {
     return computeOriginalVersionOffset(flags) + ((flags & REWRITE) == 0 ? 0 : Long.BYTES);
   }
 
@@ -58,7 +65,8 @@ public final class RowHeader {
   }
 
   public static void writeHeader(RowAttributes attributes, boolean isTombstone, ByteBuffer target) {
-    target.put((byte) (computeFlags(attributes) | (isTombstone ? TOMBSTONE : 0)));
+    int flags = computeFlags(attributes);
+    target.put((byte) (flags | (isTombstone ? TOMBSTONE : 0)));
     if (attributes.hasDeadline()) {
       target.putLong(attributes.deadlineMillis());
     }
@@ -67,6 +75,9 @@ public final class RowHeader {
     }
     if (attributes.isRewrite()) {
       target.putLong(attributes.originalVersion());
+    }
+    if ((flags & HAS_FINAL_LEAD) != 0) {
+      target.putLong(attributes.finalLeadMillis());
     }
   }
 
@@ -77,9 +88,7 @@ public final class RowHeader {
    */
   static RowAttributes readFields(int flags, int bodyBytes, ByteBuffer source) {
     int valueBytes = bodyBytes - computeSize(flags);
-    if ((flags & ~ALL_FLAGS) != 0
-        || valueBytes < 0
-        || ((flags & TOMBSTONE) != 0 && valueBytes > 0)) {
+    if (valueBytes < 0 || ((flags & TOMBSTONE) != 0 && valueBytes > 0)) {
       throw new IllegalArgumentException(
           "a row of " + bodyBytes + " bytes has the invalid header flags " + flags);
     }
@@ -93,7 +102,8 @@ public final class RowHeader {
             deadlineMillis,
             (flags & FINAL_DEADLINE) != 0,
             sequence,
-            (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong());
+            (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong(),
+            (flags & HAS_FINAL_LEAD) == 0 ? 0 : source.getLong());
     if (attributes.isPlain() || computeFlags(attributes) != (flags & ~TOMBSTONE)) {
       throw new IllegalArgumentException(
           "the header flags " + flags + " do not match " + attributes);

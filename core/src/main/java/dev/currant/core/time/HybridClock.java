@@ -19,7 +19,7 @@ public final class HybridClock {
   private static final long TICK = Versions.REPLICA_INDEX_MASK + 1;
 
   /** A shard time that leads the wall clocks by less than this counts as following them. */
-  private static final long MAX_FOLLOWING_LEAD_NANOS = 20 * Times.MILLISECOND;
+  static final long MAX_FOLLOWING_LEAD_NANOS = 20 * Times.MILLISECOND;
 
   private static final long MAX_WALL_READ_NANOS = 100_000;
   private static final long NO_TARGET = Long.MIN_VALUE;

@@ -10,7 +10,7 @@ public record Expiry(Kind kind, long millis) {
     /** Removes the deadline. */
     NONE,
     KEEP,
-    /** The deadline is {@code millis} after the update's stamp. */
+    /** The deadline is {@code millis} after the update's evaluation. */
     RELATIVE,
     /** The deadline is {@code millis} after the Unix epoch. */
     ABSOLUTE
@@ -21,9 +21,9 @@ public record Expiry(Kind kind, long millis) {
   }
 
   /** Returns the deadline, which may be negative, if {@link #setsDeadline} is true. */
-  long computeDeadlineMillis(long stampMillis) {
+  long computeDeadlineMillis(long unixMillis) {
     return kind == Kind.ABSOLUTE
         ? millis
-        : stampMillis + Math.min(millis, Long.MAX_VALUE - stampMillis);
+        : unixMillis + Math.min(millis, Long.MAX_VALUE - unixMillis);
   }
 }

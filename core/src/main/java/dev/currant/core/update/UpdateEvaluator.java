@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ public final class UpdateEvaluator {
   /** An update's reply, and the change of the row that is still to be made, if any. */
   private record Decision(UpdateReply reply, @Nullable Runnable mutation) {}
 
-  private final long stampMillis;
+  private final long unixMillis;
 
   /** A string, or a hash that is not decoded. Null if {@link #fields} is not. */
   private byte @Nullable [] value;
@@ -42,15 +41,18 @@ public final class UpdateEvaluator {
   private long version;
   private boolean changed;
 
-  /** A {@code base} whose deadline is at most {@code stamp} is deleted, at that version. */
-  public UpdateEvaluator(KeyState base, long stamp) {
-    stampMillis = TimeUnit.NANOSECONDS.toMillis(stamp);
+  /**
+   * A {@code base} whose deadline is at most {@code unixMillis} is deleted, at the version {@code
+   * stamp}.
+   */
+  public UpdateEvaluator(KeyState base, long stamp, long unixMillis) {
+    this.unixMillis = unixMillis;
     value = base.value();
     hashBytes = base.isHash() && value != null ? value.length : 0;
     deadlineMillis = value == null ? NO_DEADLINE : base.deadlineMillis();
     sequence = base.sequence();
     version = base.version();
-    if (deadlineMillis != NO_DEADLINE && deadlineMillis <= stampMillis) {
+    if (deadlineMillis != NO_DEADLINE && deadlineMillis <= unixMillis) {
       storeString(null);
       version = stamp;
       changed = true;
@@ -173,7 +175,7 @@ public final class UpdateEvaluator {
       return Update.Expire.IF_NO_DEADLINE | Update.Expire.IF_EARLIER;
     }
 
-    long newDeadlineMillis = expiry.computeDeadlineMillis(stampMillis);
+    long newDeadlineMillis = expiry.computeDeadlineMillis(unixMillis);
     return Update.Expire.IF_DEADLINE
         | (newDeadlineMillis > deadlineMillis ? Update.Expire.IF_LATER : 0)
         | (newDeadlineMillis < deadlineMillis ? Update.Expire.IF_EARLIER : 0);
@@ -310,8 +312,8 @@ public final class UpdateEvaluator {
     if (expiry.kind() == Expiry.Kind.NONE) {
       deadlineMillis = NO_DEADLINE;
     } else if (expiry.setsDeadline() && hasValue()) {
-      deadlineMillis = expiry.computeDeadlineMillis(stampMillis);
-      if (deadlineMillis <= stampMillis) {
+      deadlineMillis = expiry.computeDeadlineMillis(unixMillis);
+      if (deadlineMillis <= unixMillis) {
         storeString(null);
       }
     }

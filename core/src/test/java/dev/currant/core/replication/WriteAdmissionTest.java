@@ -75,7 +75,7 @@ class WriteAdmissionTest {
   void stampedWriteReleasesItsRows() {
     WriteRequest write = createBulkWrite("write", true, SECOND);
 
-    assertThat(write.createPayload(8).getEntryCount()).isEqualTo(1);
+    assertThat(write.createPayload(8, /* unixMillis= */ 0).getEntryCount()).isEqualTo(1);
 
     assertThat(write.content).isNull();
     assertThat(write.getRowCount()).isEqualTo(1);

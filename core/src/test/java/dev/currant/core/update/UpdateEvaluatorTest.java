@@ -124,7 +124,9 @@ class UpdateEvaluatorTest {
 
   private static UpdateEvaluator createEvaluator(String value, long deadlineMillis, long sequence) {
     return new UpdateEvaluator(
-        new KeyState(encodeText(value), false, deadlineMillis, sequence, BASE_VERSION), STAMP);
+        new KeyState(encodeText(value), false, deadlineMillis, sequence, BASE_VERSION),
+        STAMP,
+        STAMP / 1_000_000);
   }
 
   private static Update createReplace(String value, long expectedVersion, long sequence) {

@@ -92,10 +92,16 @@ public final class Dispatcher implements KeyLane.Runner {
   }
 
   /** Returns the time with which the local shard compares deadlines. */
-  long getShardClockMillis() {
+  long getUnixMillis() {
     LocalReplicaView view = shard.getServingView();
-    return TimeUnit.NANOSECONDS.toMillis(
-        view == null ? getClock().getWallNanos() : view.instance().replica().getShardClock());
+    return view == null
+        ? TimeUnit.NANOSECONDS.toMillis(getClock().getWallNanos())
+        : view.instance().replica().getUnixMillis();
+  }
+
+  long getShardLeadMillis() {
+    Replica replica = shard.getReplica();
+    return replica == null ? 0 : replica.getShardLeadMillis();
   }
 
   public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {

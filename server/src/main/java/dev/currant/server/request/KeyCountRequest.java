@@ -174,7 +174,7 @@ public final class KeyCountRequest extends BarrierReply {
   }
 
   private long countPage(LocalReplicaView replica, long position) throws IOException {
-    long clock = replica.instance().replica().getShardClock();
+    long unixMillis = replica.instance().replica().getUnixMillis();
     return replica
         .instance()
         .storage()
@@ -186,7 +186,8 @@ public final class KeyCountRequest extends BarrierReply {
             RowScanner.MAX_PAGE_BYTES,
             row -> {
               if (row.isUserValue()
-                  && RowAttributes.convertToClock(row.getDeadlineMillis()) > clock
+                  && (row.getDeadlineMillis() == RowAttributes.NO_DEADLINE
+                      || row.getDeadlineMillis() > unixMillis)
                   && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
                 keyCount++;
               }

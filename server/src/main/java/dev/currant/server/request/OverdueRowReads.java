@@ -27,13 +27,13 @@ final class OverdueRowReads {
   }
 
   /** Exactly one of the callbacks runs, at once if no row is overdue. */
-  void startReads(ReplicaReader reader, RequestOptions options) {
+  void startReads(ReplicaReader reader, long shardLeadMillis, RequestOptions options) {
     long unexpiredClock = reader.getUnexpiredClock(options);
     options.renewsErrorBudget = false;
     options.confidence = Math.ceil(options.confidence);
     for (int index = 0; index < rows.size(); index++) {
       Entry row = rows.get(index);
-      if (row.getAttributes().isExpiredAt(unexpiredClock)) {
+      if (row.getAttributes().isExpiredAt(unexpiredClock, shardLeadMillis)) {
         unfinishedCount++;
         reader.readAsync(row.getKey(), row.getSlot(), options, createCallback(index));
       }

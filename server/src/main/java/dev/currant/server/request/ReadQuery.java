@@ -98,7 +98,7 @@ public final class ReadQuery {
           writer.writeArrayHeader(isRewrite ? 4 : 3);
           writeString(writer, buffer, length);
           writer.writeInteger(isHash ? 1 : 0);
-          writer.writeInteger(deadlineMillis);
+          writer.writeInteger(convertForSender(deadlineMillis));
           if (isRewrite) {
             writer.writeInteger(originalVersion);
           }
@@ -112,6 +112,13 @@ public final class ReadQuery {
       }
       default -> writeHashItem(writer, new HashReplies(writer, buffer, Math.max(0, length)));
     }
+  }
+
+  /** A near cache, which sends no {@code MAXVALUE}, compares a deadline with the token's clock. */
+  private long convertForSender(long deadlineMillis) {
+    return deadlineMillis == KeyState.NO_DEADLINE || maxValueBytes != RequestSettings.NO_MAX_VALUE
+        ? deadlineMillis
+        : Math.min(deadlineMillis, Long.MAX_VALUE / 2) + dispatcher.getShardLeadMillis();
   }
 
   private void writeString(RespWriter writer, byte[] buffer, int length) {
@@ -147,7 +154,7 @@ public final class ReadQuery {
     if (deadlineMillis == KeyState.NO_DEADLINE) {
       return PERSISTENT_KEY_TTL;
     }
-    long remainingMillis = Math.max(0, deadlineMillis - dispatcher.getShardClockMillis());
+    long remainingMillis = Math.max(0, deadlineMillis - dispatcher.getUnixMillis());
     return format == ReadFormat.PTTL ? remainingMillis : (remainingMillis + 500) / 1000;
   }
 }

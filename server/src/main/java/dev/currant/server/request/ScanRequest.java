@@ -124,6 +124,7 @@ public final class ScanRequest extends ShardPageRequest {
     new OverdueRowReads(page.rows(), onRead, this::handleFailure)
         .startReads(
             replica.reader(),
+            dispatcher.getShardLeadMillis(),
             createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
   }
 

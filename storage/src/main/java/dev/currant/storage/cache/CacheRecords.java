@@ -162,12 +162,13 @@ final class CacheRecords {
 
   /** Returns the size of the {@link RowHeader} at {@code start}, which may be torn. */
   private int copyAttributes(long start, Row row) {
-    int flags = memory.get(JAVA_BYTE, start);
+    int flags = Byte.toUnsignedInt(memory.get(JAVA_BYTE, start));
     row.setAttributes(
         flags,
         memory.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
         memory.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)),
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)));
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)),
+        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeFinalLeadOffset(flags)));
     return RowHeader.computeSize(flags);
   }
 

@@ -82,7 +82,9 @@ public final class RowCodec {
     if (storedLength == Long.BYTES) {
       return RowHeader.TOMBSTONE;
     }
-    return storedValue[Long.BYTES] == HEADER_MARKER ? storedValue[BODY_OFFSET] : 0;
+    return storedValue[Long.BYTES] == HEADER_MARKER
+        ? Byte.toUnsignedInt(storedValue[BODY_OFFSET])
+        : 0;
   }
 
   /** Returns {@link RowAttributes#NO_DEADLINE} also if {@code storedLength} is negative. */

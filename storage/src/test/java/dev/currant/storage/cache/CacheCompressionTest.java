@@ -66,7 +66,7 @@ class CacheCompressionTest {
   void valuesAtTheLengthLimitsKeepTheirBytesAndAttributes() {
     trainSchema(1);
     RowAttributes attributes =
-        new RowAttributes(true, false, 77, false, 5, RowAttributes.NO_ORIGINAL_VERSION);
+        new RowAttributes(true, false, 77, true, 5, RowAttributes.NO_ORIGINAL_VERSION, -9);
     int maxBytes = SymbolEncoder.MAX_VALUE_BYTES;
     for (int length : new int[] {0, 15, 100, maxBytes, maxBytes + 1, Limits.MAX_VALUE_BYTES}) {
       byte[] value = createValue(1, 0, length);

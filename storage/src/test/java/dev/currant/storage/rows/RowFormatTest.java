@@ -40,7 +40,8 @@ class RowFormatTest {
               (bits & 4) == 0 ? RowAttributes.NO_DEADLINE : 1_800_000_000_000L,
               (bits & 12) == 12,
               (bits & 16) == 0 ? RowAttributes.NO_SEQUENCE : bits - 16,
-              (bits & 9) == 9 ? version : RowAttributes.NO_ORIGINAL_VERSION);
+              (bits & 9) == 9 ? version : RowAttributes.NO_ORIGINAL_VERSION,
+              (bits & 14) == 14 ? -3_600_000 : 0);
       entries.add(new Entry(KEY, null, version += 8, attributes));
       entries.add(new Entry(KEY, new byte[0], version += 8, attributes));
       entries.add(new Entry(KEY, VALUE, version += 8, attributes));

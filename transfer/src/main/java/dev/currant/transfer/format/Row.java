@@ -15,7 +15,7 @@ public record Row(byte[] key, byte[] value, KeyAttributes attributes) {
     return new Row(key, Cells.EMPTY_VALUE, attributes.toExpired());
   }
 
-  /** {@code clock} is a shard's, in nanoseconds. */
+  /** {@code clock} is in Unix nanoseconds. */
   public boolean isExpiredAt(long clock) {
     return attributes.hasDeadline()
         && attributes.deadlineMillis() <= TimeUnit.NANOSECONDS.toMillis(clock);

@@ -1,6 +1,7 @@
 package dev.currant.simulation.check;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,8 @@ public final class ExpiryCheck {
    *
    * @param startClock the lowest clock of a node that could answer, when the request was sent
    * @param endClock the highest clock of any node by the time of the reply
+   * @param startUnixMillis the lowest deadline clock of such a node, at the request or the reply
+   * @param endUnixMillis the highest deadline clock of any node by the time of the reply
    */
   public record Observation(
       int keyIndex,
@@ -26,7 +29,23 @@ public final class ExpiryCheck {
       boolean hasValue,
       long startClock,
       long endClock,
-      Object request) {}
+      long startUnixMillis,
+      long endUnixMillis,
+      Object request) {
+    boolean hadExpiredAtStart(Entry row) {
+      return isExpiredAt(row.getAttributes(), startClock, startUnixMillis);
+    }
+
+    boolean mayHaveExpiredByEnd(Entry row) {
+      return isExpiredAt(row.getAttributes(), endClock, endUnixMillis);
+    }
+
+    private static boolean isExpiredAt(RowAttributes attributes, long clock, long unixMillis) {
+      return attributes.isDeadlineFinal()
+          ? attributes.isExpiredAt(clock, /* shardLeadMillis= */ 0)
+          : attributes.hasDeadline() && attributes.deadlineMillis() <= unixMillis;
+    }
+  }
 
   private final IntFunction<NavigableMap<Long, Entry>> rowsByKeyIndex;
   private final Predicate<Entry> isCommitted;
@@ -60,7 +79,7 @@ public final class ExpiryCheck {
         checkAbsence(observation, rows);
       } else if (row == null || row.getValue() == null) {
         throw createViolation(observation, "no value has that version");
-      } else if (row.getAttributes().isExpiredAt(observation.startClock)) {
+      } else if (observation.hadExpiredAtStart(row)) {
         throw createViolation(observation, "the row had expired: " + row.getAttributes());
       }
     }
@@ -70,14 +89,12 @@ public final class ExpiryCheck {
   private void checkAbsence(Observation observation, NavigableMap<Long, Entry> rows) {
     Entry next =
         rows.tailMap(observation.version, false).values().stream()
-            .filter(
-                row ->
-                    isCommitted.test(row) && !row.getAttributes().isExpiredAt(observation.endClock))
+            .filter(row -> isCommitted.test(row) && !observation.mayHaveExpiredByEnd(row))
             .findFirst()
             .orElse(null);
     boolean hasExpired = false;
     for (Entry row : rows.headMap(observation.version, true).descendingMap().values()) {
-      hasExpired |= row.getAttributes().isExpiredAt(observation.endClock);
+      hasExpired |= observation.mayHaveExpiredByEnd(row);
       if (row.getValue() != null && isCommitted.test(row)) {
         if (!hasExpired) {
           throw createViolation(

@@ -65,7 +65,7 @@ final class Call extends RecordedCall {
   long replySessionClock;
   int observedId = UpdateCheck.NO_OBSERVATION;
   boolean isSkipped;
-  long deadlineClock;
+  long expiryUnixMillis;
   String errorMessage = "";
 
   /** Creates a call from the client of a region to the node of the same region. */
@@ -138,7 +138,7 @@ final class Call extends RecordedCall {
   public void replyToRead(ReadResult result, long sessionClock) {
     writeId = clients.getWrittenValues().identifyValue(keyIndex, result.row);
     setReadResult(result);
-    deadlineClock = result.row.getDeadlineClock();
+    expiryUnixMillis = result.row.getDeadlineMillis();
     replySessionClock = sessionClock;
     clients.transmitReply(this);
   }

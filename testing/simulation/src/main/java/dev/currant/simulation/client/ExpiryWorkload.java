@@ -43,6 +43,7 @@ public final class ExpiryWorkload {
   private final long[] quorumVersionsByKeyIndex;
   private int lastSessionId = FIRST_SESSION_ID;
   private long highestClock;
+  private long highestUnixMillis;
 
   public ExpiryWorkload(Shard shard, Clients clients) {
     this.shard = shard;
@@ -141,10 +142,10 @@ public final class ExpiryWorkload {
 
   private void scheduleRequestsAtDeadline(Call read) {
     int keyIndex = read.keyIndex;
-    if (read.deadlineClock != Long.MAX_VALUE
-        && read.deadlineClock > highestClock
-        && scheduledDeadlines.add(new KeyDeadline(keyIndex, read.deadlineClock))) {
-      long delayNanos = read.deadlineClock - highestClock;
+    long currentUnixMillis = sampleDeadlineClocks();
+    if (read.expiryUnixMillis > currentUnixMillis
+        && scheduledDeadlines.add(new KeyDeadline(keyIndex, read.expiryUnixMillis))) {
+      long delayNanos = (read.expiryUnixMillis - currentUnixMillis) * MILLISECOND;
       for (int count = 0; count < CHAINS_PER_DEADLINE; count++) {
         scheduleDuringTraffic(
             delayNanos + context.drawUpTo(READ_WINDOW_NANOS) - READ_WINDOW_NANOS / 2,
@@ -159,9 +160,11 @@ public final class ExpiryWorkload {
 
   private void sendCall(Call call, Consumer<Call> listener) {
     long startClock = sampleClocks();
+    long startUnixMillis = sampleDeadlineClocks();
     call.completionListener =
         _ -> {
           sampleClocks();
+          long lowestUnixMillis = Math.min(startUnixMillis, sampleDeadlineClocks());
           boolean createsKey = call.condition == Update.Condition.ABSENT && !call.isSkipped;
           if (call.hasSucceeded() && (!call.isWrite || createsKey)) {
             boolean hasValue = !createsKey && call.writeId != ReadRecord.MISSING_VALUE;
@@ -174,6 +177,8 @@ public final class ExpiryWorkload {
                         hasValue,
                         startClock,
                         Math.max(highestClock, call.replySessionClock),
+                        lowestUnixMillis,
+                        highestUnixMillis,
                         call));
           }
           listener.accept(call);
@@ -195,9 +200,23 @@ public final class ExpiryWorkload {
     return Math.min(lowestClock, highestClock);
   }
 
+  /** As {@link #sampleClocks}, for the deadline clocks and {@link #highestUnixMillis}. */
+  private long sampleDeadlineClocks() {
+    long lowestMillis = Long.MAX_VALUE;
+    for (Node node : shard.getCluster().listNodes()) {
+      NodeProcess process = node.getProcess();
+      if (process != null && node.isServing()) {
+        long unixMillis = process.getReplica().getUnixMillis();
+        lowestMillis = Math.min(lowestMillis, unixMillis);
+        highestUnixMillis = Math.max(highestUnixMillis, unixMillis);
+      }
+    }
+    return Math.min(lowestMillis, highestUnixMillis);
+  }
+
   private int drawRegionIndex() {
     return context.random().nextInt(scenario.replicaCount);
   }
 
-  private record KeyDeadline(int keyIndex, long deadlineClock) {}
+  private record KeyDeadline(int keyIndex, long deadlineMillis) {}
 }

@@ -232,7 +232,8 @@ public final class RequestHandler {
                           > 0);
           if (mayBePurged
               || (row.hasDeadline()
-                  && row.getDeadlineClock() <= reader.getUnexpiredClock(scanOptions))) {
+                  && row.getDeadlineClock(replica.getShardLeadMillis())
+                      <= reader.getUnexpiredClock(scanOptions))) {
             // A scan reports no version for a purged key, and reads an overdue row again.
             thread.execute(
                 () -> {

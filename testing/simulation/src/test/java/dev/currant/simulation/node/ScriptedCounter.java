@@ -82,7 +82,7 @@ record ScriptedCounter(ScriptedShard shard) {
     RequestOptions options = new RequestOptions();
     options.ttlMillis = ttlMillis;
     shard.awaitSuccess(shard.startWrite(0, 0, formatValue(value), options));
-    return getRow(0).getAttributes().getDeadlineClock();
+    return getRow(0).getAttributes().getDeadlineClock(/* shardLeadMillis= */ 0);
   }
 
   /** Reads keep the shard from becoming idle. */
