@@ -23,6 +23,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [One clock for intervals](interval-clock.md)
 - [The estimator](estimator.md)
 - [The error budget](error-budget.md)
+- [Confidences behind long gaps](long-gap-confidence.md)
 - [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
 - [The near cache](near-cache.md)

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>currant-estimator-cost</artifactId>
-  <description>JMH benchmarks of the estimator's operations.</description>
+  <description>Benchmarks of the estimator's cost and calibration.</description>
 
   <properties>
     <jmh.version>1.37</jmh.version>

@@ -8,6 +8,7 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.CalibrationStore;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Entry;
@@ -82,7 +83,8 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
             this,
             this,
             this,
-            FeatureLevel.createFixed(FeatureLevel.NEWEST));
+            FeatureLevel.createFixed(FeatureLevel.NEWEST),
+            CalibrationStore.NONE);
     replica =
         new ReplicaNode(
             config,

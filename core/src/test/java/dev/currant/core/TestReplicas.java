@@ -5,6 +5,7 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotManifest;
+import dev.currant.core.spi.CalibrationStore;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.FeatureLevel;
@@ -54,6 +55,7 @@ public final class TestReplicas {
         null,
         null,
         source,
-        FeatureLevel.createFixed(FeatureLevel.NEWEST));
+        FeatureLevel.createFixed(FeatureLevel.NEWEST),
+        CalibrationStore.NONE);
   }
 }

@@ -82,6 +82,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("rows");
   }
 
+  Path getCalibrationFile() {
+    return root.resolve("calibration");
+  }
+
   Path getImportDirectory() {
     return root.resolve("import");
   }

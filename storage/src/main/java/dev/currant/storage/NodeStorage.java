@@ -2,6 +2,7 @@ package dev.currant.storage;
 
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotCopies;
+import dev.currant.core.spi.CalibrationStore;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
@@ -56,6 +57,7 @@ public final class NodeStorage implements AutoCloseable {
   private final WriteAheadLog log;
   private final PeerServices peerServices;
   private final ChangeReader changeReader;
+  private final CalibrationFile calibrationFile;
   private volatile boolean markedForDiscard;
   private volatile boolean isReadReplica;
 
@@ -124,6 +126,8 @@ public final class NodeStorage implements AutoCloseable {
       log.startThreads();
       rowStore.startWarmingCache();
       rowStore.getPurger().startThread(log::checkpointPurgeState);
+      calibrationFile = new CalibrationFile(directory.getCalibrationFile(), featureLevel);
+      threads.startThread("calibration", () -> calibrationFile.runWriteLoop(threads));
       if (Files.exists(directory.getOutdatedDirectory())) {
         threads.startThread("outdated-data", () -> deleteOutdatedData(directory, threads));
       }
@@ -175,6 +179,10 @@ public final class NodeStorage implements AutoCloseable {
 
   public ReplicaLog getLog() {
     return log;
+  }
+
+  public CalibrationStore getCalibrationStore() {
+    return calibrationFile;
   }
 
   public RowStore getRowStore() {

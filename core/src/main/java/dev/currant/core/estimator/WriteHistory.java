@@ -29,13 +29,17 @@ final class WriteHistory {
   /** One more interval is kept, for the rate before the last write. */
   private static final int RATE_INTERVAL_COUNT = 4;
 
+  static final int MAX_INTERVAL_COUNT = RATE_INTERVAL_COUNT + 1;
+
   private static final int INTERVAL_BITS = 10;
   private static final int INTERVAL_MASK = (1 << INTERVAL_BITS) - 1;
-  private static final long ALL_INTERVALS_MASK =
-      (1L << (INTERVAL_BITS * (RATE_INTERVAL_COUNT + 1))) - 1;
+  private static final long ALL_INTERVALS_MASK = (1L << (INTERVAL_BITS * MAX_INTERVAL_COUNT)) - 1;
 
   /** An interval keeps 4 of a float's 23 mantissa bits. */
   private static final int DROPPED_MANTISSA_BITS = 19;
+
+  /** The true interval is at most this many times the stored one. */
+  static final float MAX_TRUNCATION_FACTOR = 1 + 1f / 16;
 
   /** Makes the code of 1 ns positive, and that of the longest interval fit 10 bits. */
   private static final int INTERVAL_BIAS = 126 << 4;
@@ -110,6 +114,17 @@ final class WriteHistory {
     return lagCode == 0 ? 0 : version + ((lagCode - 1) << LAG_UNIT_SHIFT);
   }
 
+  static int countIntervals(long history) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(history & ALL_INTERVALS_MASK);
+    return (bitCount + INTERVAL_BITS - 1) / INTERVAL_BITS;
+  }
+
+  /** Returns a known interval. The newest has the index 0. */
+  static float getIntervalNanos(long history, int index) {
+    int code = (int) (history >>> (INTERVAL_BITS * index)) & INTERVAL_MASK;
+    return Float.intBitsToFloat((code + INTERVAL_BIAS) << DROPPED_MANTISSA_BITS);
+  }
+
   static float toSeconds(long nanos) {
     return Math.max(0, nanos) * 1e-9f;
   }
@@ -119,7 +134,6 @@ final class WriteHistory {
   }
 
   private static float getLastIntervalSeconds(long history) {
-    int code = (int) history & INTERVAL_MASK;
-    return Float.intBitsToFloat((code + INTERVAL_BIAS) << DROPPED_MANTISSA_BITS) * 1e-9f;
+    return getIntervalNanos(history, 0) * 1e-9f;
   }
 }

@@ -5,6 +5,7 @@ import static dev.currant.core.time.Times.DISTANT_PAST;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.estimator.Estimator;
+import dev.currant.core.estimator.Forecaster;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.lease.LeaseSnapshot;
 import dev.currant.core.peer.LocalReplica;
@@ -32,6 +33,7 @@ public final class Gate {
   private final ClockConfirmation clockConfirmation;
   private final SessionBound sessionBound;
   private final DueClockUpdater dueClockUpdater;
+  final Forecaster forecaster;
   final HeldKeys heldKeys;
   final ExpiryClock expiryClock;
   private long horizonNanos = DISTANT_PAST;
@@ -46,6 +48,9 @@ public final class Gate {
     this.peers = peers;
     this.table = table;
     this.estimator = estimator;
+    this.forecaster =
+        new Forecaster(
+            local.environment.rowStore()::readCachedRow, local.environment.calibrationStore());
     this.roundTripSource = peers::getLiveRoundTripNanos;
     this.clockConfirmation =
         new ClockConfirmation(peers, table.readReplicaGates, local.recentVersions.clock, local);
@@ -135,6 +140,8 @@ public final class Gate {
       estimator.getErrorBudget().markFirstBoot();
     }
     snapshot = createSnapshot(nowNanos);
+    forecaster.updateForecast(
+        nowNanos, nowNanos + snapshot.shardOffsetNanos(), snapshot.getHorizonClock());
     if (holdSequence != 0) {
       heldKeys.confirmRequests(holdSequence);
     }

@@ -2,6 +2,7 @@ package dev.currant.core.gate;
 
 import dev.currant.core.estimator.RiskModel;
 import dev.currant.core.lease.LeaseSnapshot;
+import dev.currant.core.time.Times;
 
 /**
  * What reader threads need to gate a read. Times are on the local monotonic clock.
@@ -34,6 +35,14 @@ record GateSnapshot(
     long shardOffsetNanos,
     RiskModel model,
     LeaseSnapshot lease) {
+
+  /**
+   * Returns the horizon in shard time. Without one, as after a restart in a cut, it returns the
+   * clock through which the disk was complete, which is 0 for an empty disk.
+   */
+  long getHorizonClock() {
+    return horizonNanos > Times.DISTANT_PAST / 2 ? horizonNanos + shardOffsetNanos : streamClock;
+  }
 
   long getHorizonNanos(boolean keyHeld) {
     return keyHeld || wholeShardHeld ? heldHorizonNanos : horizonNanos;

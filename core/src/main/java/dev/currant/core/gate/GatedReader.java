@@ -12,6 +12,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.due.VersionSelector;
+import dev.currant.core.estimator.ReadSampler;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
@@ -29,6 +30,7 @@ final class GatedReader implements ReplicaReader {
 
   private final ReaderContext context;
   private final LocalReplica local;
+  private final ReadSampler sampler;
   private final GateCheck check;
   private final VersionSelector selector;
   private final boolean lazy;
@@ -41,6 +43,7 @@ final class GatedReader implements ReplicaReader {
   GatedReader(ReaderContext context) {
     this.context = context;
     this.local = context.shared.local;
+    this.sampler = context.shared.gate.forecaster.createSampler();
     this.check = context.createCheck();
     this.selector = new VersionSelector(local.recentVersions);
     this.lazy = local.config.readFanOut() == ReadFanOut.LAZY;
@@ -74,6 +77,7 @@ final class GatedReader implements ReplicaReader {
       ReadResult result) {
     check.measureGap(keyBuffer, keyOffset, keyLength, slot, options, batchNanos, snapshot);
     hasTokenlessReads |= options.tokenless;
+    sampler.observeRead(keyBuffer, keyOffset, keyLength);
     boolean isRead =
         serving
             && lazy

@@ -40,6 +40,9 @@ final class ReadExplanation {
             .prepareReads(
                 model, check.getShardClock(), scoredGapNanos, exposureNanos, check.confidence);
     double risk = gapNanos <= 0 ? 0 : scorer.computeRisk(row);
+    if (check.gapNanos > 0 && (check.confidence == 0 || gapNanos > model.getMaxGapNanos())) {
+      risk = 1 - context.scorer.forecastConfidence(row, check);
+    }
 
     SequencedMap<String, String> fields = new LinkedHashMap<>();
     fields.put("version", Versions.formatVersion(row.version));

@@ -4,12 +4,14 @@ import dev.currant.core.api.ReadResult;
 import dev.currant.core.estimator.AnswerCounter;
 import dev.currant.core.estimator.ErrorBudget;
 import dev.currant.core.estimator.Estimator;
+import dev.currant.core.estimator.Forecaster;
 import dev.currant.core.estimator.ReadEvidence;
 import dev.currant.core.estimator.RiskModel;
 import dev.currant.core.estimator.RowScorer;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ReadPath;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class ReadScorer {
   private final DoubleConsumer answerCounter;
   private final RowStore rowStore;
   private final HeldKeys heldKeys;
+  private final Forecaster forecaster;
   private final ReadEvidence evidence;
   private final ReadCounters counters;
   private final RowScorer rowScorer = new RowScorer();
@@ -48,6 +51,7 @@ final class ReadScorer {
   ReadScorer(ReaderContext context, Estimator estimator) {
     this.rowStore = context.rowStore;
     this.heldKeys = context.shared.gate.heldKeys;
+    this.forecaster = context.shared.gate.forecaster;
     this.counters = context.counters;
     this.evidence = estimator.createEvidence(counters::getDynamicReadCount);
     this.errorBudget = estimator.getErrorBudget();
@@ -69,10 +73,27 @@ final class ReadScorer {
     }
     if (check.confidence == 0) {
       counters.countUngatedAnswer();
-      acceptRead(result, check, ReadPath.ESTIMATE, 0);
+      acceptRead(result, check, ReadPath.ESTIMATE, forecastConfidence(result.row, check));
       return true;
     }
     return tryEstimate(result, check);
+  }
+
+  /** Returns the confidence of an answer that is not proven current, at any gap. */
+  double forecastConfidence(Row row, GateCheck check) {
+    GateSnapshot snapshot = check.snapshot;
+    long startClock = check.startNanos + snapshot.shardOffsetNanos();
+    long horizonClock = snapshot.getHorizonClock();
+    if (check.startNanos <= snapshot.horizonNanos()) {
+      // A pending write leaves the gap, and may have been acknowledged since its gate.
+      horizonClock =
+          startClock
+              - Math.clamp(
+                  check.startNanos - snapshot.pendingGateNanos(), Times.MILLISECOND, Times.SECOND);
+    }
+    return horizonClock <= 0 || horizonClock >= startClock
+        ? 0
+        : forecaster.getForecast().computeConfidence(row, horizonClock, startClock - horizonClock);
   }
 
   private static boolean needsReplay(GateCheck check) {

@@ -19,4 +19,5 @@ public record ReplicaEnvironment(
     ReplicaLog log,
     RowStore rowStore,
     CatchUpSource catchUpSource,
-    FeatureLevel featureLevel) {}
+    FeatureLevel featureLevel,
+    CalibrationStore calibrationStore) {}

@@ -65,7 +65,8 @@ final class ReplicaFactory {
             storage.getLog(),
             storage.getRowStore(),
             catchUpSource,
-            featureLevel);
+            featureLevel,
+            storage.getCalibrationStore());
     MoveEnvironment moves =
         new MoveEnvironment(
             config.getNode().shard(),

@@ -4,6 +4,7 @@ import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.move.MoveEnvironment;
+import dev.currant.core.spi.CalibrationStore;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.ReplicaEnvironment;
@@ -72,7 +73,8 @@ public final class NodeProcess {
             storage,
             storage.getRowStore(),
             new SimulatedCatchUpSource(shard, node, this),
-            featureLevel);
+            featureLevel,
+            CalibrationStore.NONE);
     BitSet initialSlots = shard.getCluster().selectInitialSlots(shard.getIndex());
     replica =
         new ReplicaNode(

@@ -1,0 +1,40 @@
+package dev.currant.core.estimator;
+
+import dev.currant.core.spi.Row;
+
+/** States the probability that a row is still current, behind a gap of any length. Immutable. */
+public final class Forecast {
+  /** Only a proof may state 1. This is the highest other value that a reply can show. */
+  static final double MAX_CONFIDENCE = 0.999_999_999;
+
+  private final double[][] classCurves;
+  private final double[] burstCurve;
+
+  /** See {@link SurvivalCounts#computeCurve} and {@link BurstCounts#getCurve}. */
+  Forecast(double[][] classCurves, double[] burstCurve) {
+    this.classCurves = classCurves;
+    this.burstCurve = burstCurve;
+  }
+
+  /**
+   * Returns the probability that the key had no write in the gap.
+   *
+   * @param horizonClock the shard time through which {@code row} is known to be current
+   * @param gapNanos not negative
+   */
+  public double computeConfidence(Row row, long horizonClock, long gapNanos) {
+    double[] curve = classCurves[HistoryClasses.findClass(row.version, row.writeHistory)];
+    long ageNanos = AgeBins.computeAge(row.version, horizonClock);
+    double hazard =
+        interpolateCurve(curve, ageNanos + gapNanos)
+            - interpolateCurve(curve, ageNanos)
+            + interpolateCurve(burstCurve, gapNanos);
+    return Math.min(MAX_CONFIDENCE, Math.exp(-hazard));
+  }
+
+  private static double interpolateCurve(double[] curve, long ageNanos) {
+    long position = AgeBins.findPosition(ageNanos);
+    int bin = AgeBins.getBin(position);
+    return curve[bin] + AgeBins.getFraction(position) * (curve[bin + 1] - curve[bin]);
+  }
+}
