@@ -44,7 +44,22 @@ RocksDB alone, with 50 million rows and all sizes scaled by 1/64. Uniform overwr
 | 32; 4 GiB; 10 | 3.9 | 1.80 |
 | Universal, 12 files, 50% size amplification | 4.4 | 1.68 |
 
-A larger level 0 gains as much as universal compaction, and changes no format. Its cost for cache misses and scans was not measured, so the settings are unchanged.
+A larger level 0 gains as much as universal compaction, and changes no format. The same model with the benchmark's JSON of 100 to 300 bytes, overwrites of twice the rows, and all files in the page cache:
+
+| Files; base level; compression | Disk bytes per byte | Size after the load / largest | Compaction, µs per write | Cache miss, µs | Start of a scan, µs |
+| --- | --- | --- | --- | --- | --- |
+| 4; 1 GiB; none, as in 0.2.0 | 9.4 | 1.12 / 1.37 | 10.0 | 15 | 57 |
+| 16; 2 GiB; none | 5.5 | 1.12 / 1.47 | 6.4 | 18 | 89 |
+| 4; 1 GiB; LZ4 | 5.8 | 0.64 / 0.76 | 17.1 | 19 | 63 |
+| **16; 2 GiB; LZ4** | 3.2 | 0.64 / 0.93 | 8.7 | 23 | 135 |
+| The same with random values | 5.5 | 1.12 / 1.48 | 7.2 | 17 | 93 |
+| 24; 2 GiB; LZ4 | 2.8 | 0.65 / 0.97 | 8.5 | 27 | 175 |
+| 32; 4 GiB; LZ4 | 2.1 | 0.64 / 1.15 | 5.9 | 31 | 219 |
+| 16; 2 GiB; zstd | 2.5 | 0.47 / 0.73 | 17.1 | 51 | 298 |
+
+I had expected LZ4 to pay for itself in fewer bytes to copy. By itself it raises the compaction's CPU time by 70%, so it needs the larger level 0.
+With the log, JSON takes 4.6 disk bytes per byte and random values 6.9, against 10.8. The row with 32 files would meet the target of 4 for JSON. But it doubles a cache miss, and a small shard would keep up to 4 GiB of overwritten rows.
+Release 0.2.0 has the same RocksDB, and reads these files.
 
 ## Not built
 

@@ -3,6 +3,7 @@
 Needs `unshare`: each data directory is a tmpfs in a private mount namespace. --control fills no disk.
 """
 import os
+import secrets
 import subprocess
 import sys
 
@@ -44,7 +45,7 @@ def detect_failed_recovery(base_port, directory, is_control):
     with SmallDiskCluster(base_port, directory, "--set", "log_retention_mb=128", "--set", "warm_up=false") as cluster:
         connection = cluster.connect_node("a0")
         for round_index in range(FILL_ROUND_INDEXES[-1] + 1):
-            value = f"{round_index:8}" * 1000
+            value = secrets.token_hex(4000)
             if not wait_until(lambda: try_write_keys(connection, value), 120):
                 print(f"the writes of round_index={round_index} failed for 120 s")
                 return True

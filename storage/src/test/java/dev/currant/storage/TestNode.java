@@ -23,9 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +84,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   /** The value is determined by the version, so that any mix of two writes is detected. */
   static Entry createEntry(int keyIndex, long version, int valueBytes) {
     byte[] value = new byte[valueBytes];
-    Arrays.fill(value, (byte) version);
+    // The disk space of a row equals its size only if it does not compress.
+    new SplittableRandom(version).nextBytes(value);
     return new Entry(createKey(keyIndex), value, version);
   }
 

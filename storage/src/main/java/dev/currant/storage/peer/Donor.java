@@ -108,7 +108,7 @@ final class Donor {
     }
     connection.sendNumbers(
         FrameType.SIZE,
-        rowStore.getDatabase().getSizeBytes(),
+        rowStore.getDatabase().getUncompressedBytes(),
         rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)),
         attempt);
   }
@@ -133,7 +133,7 @@ final class Donor {
     long logFloor = replay.getFloorClock();
     long requiredClock = Math.max(readerClock, importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
-    long storeBytes = database.getSizeBytes();
+    long storeBytes = database.getUncompressedBytes();
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
     if (acceptsFasterSnapshot && replay.getBytesAfter(startClock) > maxReplayBytes) {
       long clock = Math.min(replay.findClockWithin(maxReplayBytes), log.getInstalledThrough());

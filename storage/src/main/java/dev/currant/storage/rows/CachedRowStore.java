@@ -274,7 +274,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   /** Does nothing if the database is so small that {@link #startWarmingCache} loads every row. */
   public void startLoadingHotRows(KeySource hotKeys) throws IOException {
-    if (database.getSizeBytes() > cacheBytes / 2) {
+    if (database.getUncompressedBytes() > cacheBytes / 2) {
       warmer.startLoadingRows(hotKeys);
     }
   }

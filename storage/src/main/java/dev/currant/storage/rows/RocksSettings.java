@@ -13,17 +13,19 @@ import org.rocksdb.RocksObject;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
-/** The native option objects of one database. See journal/row-store.md for the choices. */
+/**
+ * The native option objects of one database. See journal/row-store.md and journal/write-cost.md for
+ * the choices.
+ */
 final class RocksSettings implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final long FILE_BYTES_PER_SYNC = MEBIBYTE;
 
   // Level 0 is compacted at this many files, or at the size of the base level.
-  private static final int LEVEL_0_FILE_COUNT = 4;
-  private static final long BASE_LEVEL_BYTES = 1024 * MEBIBYTE;
+  private static final int LEVEL_0_FILE_COUNT = 16;
+  private static final long BASE_LEVEL_BYTES = 2048 * MEBIBYTE;
   private static final int LOADING_LEVEL_0_FILE_COUNT = 100;
-  private static final long LOADING_BASE_LEVEL_BYTES = 2048 * MEBIBYTE;
 
   /** Snapshot files land in level 0 by the hundred, but do not overlap each other. */
   private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 400;
@@ -46,7 +48,7 @@ final class RocksSettings implements AutoCloseable {
         .setUseDirectIoForFlushAndCompaction(directIo)
         .setMergeOperatorName("max")
         .setUnorderedWrite(true)
-        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(128 * MEBIBYTE)
         .setArenaBlockSize(MEBIBYTE)
         .setMaxWriteBufferNumber(3)
@@ -105,7 +107,6 @@ final class RocksSettings implements AutoCloseable {
     return MutableColumnFamilyOptions.builder()
         .setLevel0FileNumCompactionTrigger(
             loading ? LOADING_LEVEL_0_FILE_COUNT : LEVEL_0_FILE_COUNT)
-        .setMaxBytesForLevelBase(loading ? LOADING_BASE_LEVEL_BYTES : BASE_LEVEL_BYTES)
         .build();
   }
 

@@ -432,6 +432,14 @@ public final class RowDatabase implements AutoCloseable {
     return getTableFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
   }
 
+  /** As {@link #getSizeBytes}, before compression. A snapshot transfers about this much. */
+  public long getUncompressedBytes() throws IOException {
+    return readProperty("rocksdb.cur-size-all-mem-tables")
+        + listTableProperties().stream()
+            .mapToLong(file -> file.getRawKeySize() + file.getRawValueSize())
+            .sum();
+  }
+
   /** As {@link #getSizeBytes}, for the rows of {@code slots}. */
   public long estimateSizeBytes(BitSet slots) throws IOException {
     long[] sizeBytes = {0};

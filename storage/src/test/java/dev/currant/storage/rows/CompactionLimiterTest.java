@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,9 @@ class CompactionLimiterTest {
     database.writeBatch(
         batch -> {
           for (int position = 0; position < ROW_COUNT; position++) {
-            batch.put(RowCodec.encodePosition(position), new byte[100]);
+            byte[] value = new byte[100];
+            new SplittableRandom(position).nextBytes(value);
+            batch.put(RowCodec.encodePosition(position), value);
           }
         });
   }

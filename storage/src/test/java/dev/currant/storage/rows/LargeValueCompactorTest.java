@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -78,12 +79,12 @@ class LargeValueCompactorTest {
   }
 
   private void writeFile(int firstPosition) throws IOException {
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    new SplittableRandom(firstPosition).nextBytes(value);
     database.writeBatch(
         batch -> {
           for (long index = 0; index < FILE_ROW_COUNT; index++) {
-            batch.merge(
-                RowCodec.encodePosition(firstPosition + index * FILE_COUNT),
-                new byte[Limits.MAX_VALUE_BYTES]);
+            batch.merge(RowCodec.encodePosition(firstPosition + index * FILE_COUNT), value);
           }
         });
     database.flushMemtables();
