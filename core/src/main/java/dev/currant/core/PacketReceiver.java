@@ -9,6 +9,7 @@ import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.ConfirmationRecord;
 import dev.currant.core.wire.DiscardRecord;
 import dev.currant.core.wire.DiskReport;
 import dev.currant.core.wire.EntryRecord;
@@ -268,6 +269,8 @@ final class PacketReceiver {
       case GrantRecord grant -> parts.sequencer.rounds.receiveGrant(peer, grant, nowNanos);
       case ReceiptRecord receipt -> parts.sequencer.receiveReceipt(peer, receipt, nowNanos);
       case AttemptRecord attempt -> parts.sequencer.receiveAttempt(peer, attempt, nowNanos);
+      case ConfirmationRecord confirmation ->
+          parts.sequencer.receiveConfirmation(peer, confirmation, nowNanos);
       case OutcomeRecord outcome -> parts.updates.receiveOutcome(peer, outcome, nowNanos);
       case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }

@@ -333,6 +333,11 @@ public final class WriteCoordinator {
         | local.config.replicaIndex();
   }
 
+  /** Returns a clock below the version of every write that arrives from now on, at any voter. */
+  public long getReservedClock() {
+    return clockQuorum.getReservedClock();
+  }
+
   private void stampWrite(WriteRequest write, long nowNanos) {
     if (write.isAbandoned()) {
       write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.ABANDONED_WRITE);

@@ -5,9 +5,12 @@ import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.OutcomeRecord;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt of a group of updates, at the sequencer. It gets at most one outcome. */
 final class Attempt {
@@ -16,17 +19,25 @@ final class Attempt {
   final int senderIndex;
   final long deadlineNanos;
 
+  /** Null for an attempt of the sequencer's own replica. */
+  final @Nullable AttemptSender sender;
+
+  private final BooleanSupplier withdrawalCheck;
   private final Consumer<OutcomeRecord> outcomeConsumer;
   private boolean hasOutcome;
 
   Attempt(
       AttemptRecord record,
       int senderIndex,
+      @Nullable AttemptSender sender,
+      BooleanSupplier withdrawalCheck,
       Consumer<OutcomeRecord> outcomeConsumer,
       long nowNanos) {
     this.record = record;
     this.updates = UpdateCodec.decodeUpdates(ByteBuffer.wrap(record.updates()));
     this.senderIndex = senderIndex;
+    this.sender = sender;
+    this.withdrawalCheck = withdrawalCheck;
     this.deadlineNanos = nowNanos + record.timeoutNanos();
     this.outcomeConsumer = outcomeConsumer;
   }
@@ -39,6 +50,24 @@ final class Attempt {
   /** Returns whether the attempt only asks for a result, whatever its value. */
   boolean isRewrite() {
     return updates.isEmpty();
+  }
+
+  boolean hasOnlyIncrements() {
+    for (Update update : updates) {
+      if (!(update instanceof Update.Increment)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Refuses the attempt if its client no longer waits for it, and returns whether it did. */
+  boolean refuseIfWithdrawn() {
+    boolean isWithdrawn = withdrawalCheck.getAsBoolean();
+    if (isWithdrawn) {
+      sendRefusal(ErrorDetails.ABANDONED_WRITE);
+    }
+    return isWithdrawn;
   }
 
   void sendReplies(byte[] replies, long version, long dueNanos) {

@@ -1,5 +1,6 @@
 package dev.currant.core.sequencer;
 
+import dev.currant.core.time.Times;
 import java.util.List;
 
 /** Attempts of one key that share a version, a reservation and a result. */
@@ -23,6 +24,9 @@ final class Batch {
 
   /** When the batch stops waiting for the voters' lower writes, and later for their grants. */
   long waitEndNanos;
+
+  /** When a granted batch stops waiting for its senders' confirmations. */
+  long confirmationEndNanos = Times.DISTANT_FUTURE;
 
   int grantMask;
   int refusalMask;

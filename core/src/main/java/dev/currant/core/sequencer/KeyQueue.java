@@ -19,6 +19,8 @@ final class KeyQueue {
   /** The batches that may be reserved, in order of version. */
   final ArrayDeque<Batch> readyBatches = new ArrayDeque<>(1);
 
+  final ConfirmationRule confirmationRule = new ConfirmationRule();
+
   boolean isReserving;
   int openBatchCount;
   int baseBytes;

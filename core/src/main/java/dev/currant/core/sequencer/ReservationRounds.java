@@ -12,7 +12,10 @@ import dev.currant.core.wire.ReceiptRecord;
 import dev.currant.core.wire.ReservationRecord;
 import dev.currant.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Reserves a key for a batch at W voters, and then replicates the batch's result. A key has one
@@ -27,6 +30,9 @@ public final class ReservationRounds {
   /** Covers a fall of the measured round trip since {@link ExpirySweeper} requested a rewrite. */
   private static final long FINALIZATION_MARGIN_NANOS = 50 * Times.MILLISECOND;
 
+  /** With the longest round trip, limits the wait for a confirmation. */
+  private static final long CONFIRMATION_MARGIN_NANOS = 50 * Times.MILLISECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final Replicator replicator;
@@ -34,6 +40,7 @@ public final class ReservationRounds {
   private final UnchangedRowReader unchangedRows;
   private final Long2ObjectLinkedOpenHashMap<Batch> batchesByVersion =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<Batch> unconfirmedBatches = new LinkedHashSet<>();
   private long nextCheckNanos = Times.DISTANT_PAST;
   private long resultCount;
 
@@ -73,11 +80,19 @@ public final class ReservationRounds {
     }
   }
 
+  void checkUnconfirmedBatches(long nowNanos) {
+    if (!unconfirmedBatches.isEmpty()) {
+      List.copyOf(unconfirmedBatches).forEach(batch -> endRoundIfDecided(batch, nowNanos));
+    }
+  }
+
   /** Reserves the ready batches of {@code queue}, unless it has a round in progress. */
   void startRound(KeyQueue queue, long nowNanos) {
     while (!queue.isReserving && !queue.readyBatches.isEmpty()) {
       Batch batch = queue.mergeReadyBatches();
-      batch.attempts.removeIf(attempt -> refuseIfExpired(attempt, batch.version, nowNanos));
+      batch.attempts.removeIf(
+          attempt ->
+              attempt.refuseIfWithdrawn() || refuseIfExpired(attempt, batch.version, nowNanos));
       if (batch.attempts.isEmpty()) {
         queues.closeBatch(batch);
       } else if (!requiresResult(batch)) {
@@ -136,6 +151,11 @@ public final class ReservationRounds {
     if (!isGranted && nowNanos < batch.waitEndNanos && mayBeGranted(batch, nowNanos)) {
       return;
     }
+    if (isGranted && !tryConfirmAttempts(batch, nowNanos)) {
+      unconfirmedBatches.add(batch);
+      return;
+    }
+    unconfirmedBatches.remove(batch);
     batchesByVersion.remove(batch.version);
     batch.queue.isReserving = false;
     String refusal =
@@ -149,6 +169,39 @@ public final class ReservationRounds {
       queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "a purge has passed the update's version");
     }
     startRound(batch.queue, nowNanos);
+  }
+
+  /**
+   * Refuses the attempts that are withdrawn or cannot be confirmed in time, and returns whether the
+   * others are confirmed. A batch without attempts still gets a result, which ends its reservation.
+   */
+  private boolean tryConfirmAttempts(Batch batch, long nowNanos) {
+    batch.attempts.removeIf(Attempt::refuseIfWithdrawn);
+    List<Attempt> unconfirmed =
+        batch.queue.confirmationRule.listUnconfirmedAttempts(
+            batch, batch.queue.takeBase(batch.version).getVersion());
+    if (unconfirmed.isEmpty()) {
+      return true;
+    }
+    if (batch.confirmationEndNanos == Times.DISTANT_FUTURE) {
+      long waitNanos = peers.getLongestRoundTripNanos(nowNanos) + CONFIRMATION_MARGIN_NANOS;
+      for (Attempt attempt : batch.attempts) {
+        waitNanos = Math.min(waitNanos, (attempt.deadlineNanos - nowNanos) / 2);
+      }
+      batch.confirmationEndNanos = nowNanos + waitNanos;
+    }
+    if (nowNanos < batch.confirmationEndNanos
+        && unconfirmed.stream()
+            .anyMatch(
+                attempt ->
+                    SequencerSelector.isLive(
+                        Objects.requireNonNull(attempt.sender).peer, nowNanos))) {
+      return false;
+    }
+    batch.attempts.removeAll(Set.copyOf(unconfirmed));
+    unconfirmed.forEach(
+        attempt -> attempt.sendRefusal("the sequencer got no confirmation of the update in time"));
+    return true;
   }
 
   private boolean mayBeGranted(Batch batch, long nowNanos) {
@@ -175,6 +228,7 @@ public final class ReservationRounds {
     ReceiptRecord receipt = ReceiptTable.createReceipt(batch.version, base.getVersion(), answers);
     receipts.addReceipt(receipt);
     peers.forEach(peer -> peer.appendRecord(receipt));
+    batch.queue.confirmationRule.recordResult(batch, base.getVersion());
     resultCount++;
     replicator.replicateRow(
         evaluator.createResult(batch.version),

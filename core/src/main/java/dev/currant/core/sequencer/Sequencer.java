@@ -15,13 +15,16 @@ import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.AttemptRecord;
+import dev.currant.core.wire.ConfirmationRecord;
 import dev.currant.core.wire.ReceiptRecord;
 import dev.currant.core.wire.SequencerStatus;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Forms a batch from the attempts of each key, stamps it, and passes it to {@link
@@ -63,6 +66,7 @@ public final class Sequencer {
   private final KeyQueues queues;
   private final UnchangedRowReader unchangedRows;
   private final RowLookup rowLookup;
+  private final Map<Integer, AttemptSender> sendersByIndex = new HashMap<>();
 
   /** In order of version. */
   private final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>();
@@ -91,7 +95,19 @@ public final class Sequencer {
   }
 
   public void receiveAttempt(Peer sender, AttemptRecord record, long nowNanos) {
-    addAttempt(new Attempt(record, sender.index, sender::appendRecord, nowNanos));
+    addAttempt(getSender(sender).createAttempt(record, nowNanos));
+  }
+
+  public void receiveConfirmation(Peer sender, ConfirmationRecord record, long nowNanos) {
+    if (record.isFirst()) {
+      sendersByIndex.remove(sender.index);
+    }
+    getSender(sender).receiveConfirmation(record);
+    rounds.checkUnconfirmedBatches(nowNanos);
+  }
+
+  private AttemptSender getSender(Peer peer) {
+    return sendersByIndex.computeIfAbsent(peer.index, _ -> new AttemptSender(peer));
   }
 
   /**

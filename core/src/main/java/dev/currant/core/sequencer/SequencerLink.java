@@ -4,8 +4,11 @@ import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.ConfirmationRecord;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 
 /** The two streams to and from a live voter, and the attempts that depend on them. */
 final class SequencerLink {
@@ -15,13 +18,40 @@ final class SequencerLink {
   final Peer peer;
   final LongLinkedOpenHashSet attemptIds = new LongLinkedOpenHashSet();
 
+  /** The attempts that the sequencer has been told to drop. */
+  private final LongOpenHashSet withdrawnAttemptIds = new LongOpenHashSet();
+
   private final StreamSender outgoing;
   private final IncomingStream incoming;
+  private long confirmedClock;
 
   SequencerLink(Peer peer) {
     this.peer = peer;
     this.outgoing = Objects.requireNonNull(peer.getOutgoing());
     this.incoming = peer.getIncoming();
+    peer.appendRecord(
+        new ConfirmationRecord(/* isFirst= */ true, 0, ConfirmationRecord.NO_ATTEMPT));
+  }
+
+  void removeAttempt(long attemptId) {
+    attemptIds.remove(attemptId);
+    withdrawnAttemptIds.remove(attemptId);
+  }
+
+  /** Withdraws the attempts that nobody awaits, and then confirms the others. */
+  void confirmAttempts(long reservedClock, LongPredicate isAwaited) {
+    if (reservedClock <= confirmedClock) {
+      return;
+    }
+    attemptIds.forEach(
+        attemptId -> {
+          if (!isAwaited.test(attemptId) && withdrawnAttemptIds.add(attemptId)) {
+            peer.appendRecord(new ConfirmationRecord(/* isFirst= */ false, 0, attemptId));
+          }
+        });
+    confirmedClock = reservedClock;
+    peer.appendRecord(
+        new ConfirmationRecord(/* isFirst= */ false, reservedClock, ConfirmationRecord.NO_ATTEMPT));
   }
 
   /**

@@ -140,13 +140,23 @@ public final class UpdateCoordinator {
     if (!unsentRequests.isEmpty()) {
       sendRequests(selector.selectSequencer(nowNanos), nowNanos);
     }
+    for (SequencerLink link : links) {
+      if (link != null && !link.attemptIds.isEmpty()) {
+        link.confirmAttempts(writes.getReservedClock(), this::isAttemptAwaited);
+      }
+    }
     return nextNanos;
+  }
+
+  private boolean isAttemptAwaited(long attemptId) {
+    UpdateRequest request = requestsByAttemptId.get(attemptId);
+    return request != null && request.isAwaited();
   }
 
   public void receiveOutcome(Peer sender, OutcomeRecord outcome, long nowNanos) {
     SequencerLink link = links[sender.index];
     if (link != null) {
-      link.attemptIds.remove(outcome.attemptId());
+      link.removeAttempt(outcome.attemptId());
     }
     applyOutcome(sender, outcome, nowNanos);
   }
@@ -287,6 +297,8 @@ public final class UpdateCoordinator {
           new Attempt(
               record,
               local.config.replicaIndex(),
+              /* sender= */ null,
+              () -> !request.isAwaited(),
               outcome -> applyOutcome(null, outcome, local.getNowNanos()),
               nowNanos));
     } else {

@@ -100,6 +100,10 @@ final class UpdateRequest {
     return callback != null && callback.isAbandoned();
   }
 
+  boolean isAwaited() {
+    return !hasOutcome() && !isAbandoned();
+  }
+
   void reportSuccess(List<UpdateReply> replies) {
     RequestCallback<List<UpdateReply>> receiver = takeCallback();
     if (receiver != null) {

@@ -11,6 +11,7 @@
  *   <li>The others get a version as a write does. The sequencer then waits until the live voters
  *       have sent their lower writes, which only spares those an {@code UNKNOWN}.
  *   <li>It reserves the key for that version at W voters ({@code Sequencer}).
+ *   <li>It checks that the forwarding voters still await their attempts ({@code ConfirmationRule}).
  *   <li>It evaluates the batch once, on the highest lower entry, and replicates the result ({@code
  *       BatchEvaluator}). All replies wait for its acknowledgement ({@code ResultReplies}).
  * </ol>

@@ -13,6 +13,7 @@ public sealed interface StreamRecord
         GrantRecord,
         DiscardRecord,
         AttemptRecord,
+        ConfirmationRecord,
         OutcomeRecord,
         ReceiptRecord {
   int MAX_ENCODED_BYTES = 8 << 20;
@@ -31,6 +32,7 @@ public sealed interface StreamRecord
       case GrantRecord.TAG -> GrantRecord.decodeFrom(buffer);
       case DiscardRecord.TAG -> DiscardRecord.decodeFrom(buffer);
       case AttemptRecord.TAG -> AttemptRecord.decodeFrom(buffer);
+      case ConfirmationRecord.TAG -> ConfirmationRecord.decodeFrom(buffer);
       case OutcomeRecord.TAG -> OutcomeRecord.decodeFrom(buffer);
       case ReceiptRecord.TAG -> ReceiptRecord.decodeFrom(buffer);
       default -> EntryRecord.decodeFrom(buffer);
