@@ -71,6 +71,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Named users](named-users.md)
 - [Metrics and draining](metrics.md)
 - [Read fan-out](read-fan-out.md)
+- [`FALLBACK`](fallback-reads.md)
 - [What a replica must fetch, and when it may vote](recovery-protocol.md)
 - [The request path](request-path.md)
 - [Latency spikes on a half-idle node](latency-spikes.md)

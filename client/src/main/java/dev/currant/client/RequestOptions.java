@@ -5,17 +5,28 @@ import java.time.Duration;
 
 /** Options of one call. Immutable: build each combination once and reuse it. */
 public final class RequestOptions {
+  /** The result of {@link #getFallbackMillis} unless {@link #withFallback} has set one. */
+  public static final int NO_FALLBACK = -1;
+
   /** Confidence 0.999, no forced quorum, and a deadline of one second. */
-  public static final RequestOptions DEFAULT = new RequestOptions(0.999, false, false, false, 1000);
+  public static final RequestOptions DEFAULT =
+      new RequestOptions(0.999, false, false, false, 1000, NO_FALLBACK);
 
   private final double confidence;
   private final boolean quorum;
   private final boolean bulk;
   private final boolean writeVersion;
   private final int deadlineMillis;
+  private final int fallbackMillis;
 
   private RequestOptions(
-      double confidence, boolean quorum, boolean bulk, boolean writeVersion, int deadlineMillis) {
+      double confidence,
+      boolean quorum,
+      boolean bulk,
+      boolean writeVersion,
+      int deadlineMillis,
+      int fallbackMillis) {
+    this.fallbackMillis = fallbackMillis;
     this.writeVersion = writeVersion;
     this.bulk = bulk;
     this.confidence = confidence;
@@ -28,12 +39,14 @@ public final class RequestOptions {
     if (!(newConfidence >= 0 && newConfidence <= 1)) {
       throw new IllegalArgumentException("confidence must be from 0 to 1: " + newConfidence);
     }
-    return new RequestOptions(newConfidence, quorum, bulk, writeVersion, deadlineMillis);
+    return new RequestOptions(
+        newConfidence, quorum, bulk, writeVersion, deadlineMillis, fallbackMillis);
   }
 
   /** Makes reads consult N-W+1 replicas regardless of the gate. */
   public RequestOptions withQuorum(boolean newQuorum) {
-    return new RequestOptions(confidence, newQuorum, bulk, writeVersion, deadlineMillis);
+    return new RequestOptions(
+        confidence, newQuorum, bulk, writeVersion, deadlineMillis, fallbackMillis);
   }
 
   /**
@@ -41,12 +54,14 @@ public final class RequestOptions {
    * waited for half its deadline.
    */
   public RequestOptions withBulk(boolean newBulk) {
-    return new RequestOptions(confidence, quorum, newBulk, writeVersion, deadlineMillis);
+    return new RequestOptions(
+        confidence, quorum, newBulk, writeVersion, deadlineMillis, fallbackMillis);
   }
 
   /** Makes reads fetch {@link ReadResult#getWriteVersion}. They then bypass the near cache. */
   public RequestOptions withWriteVersion(boolean newWriteVersion) {
-    return new RequestOptions(confidence, quorum, bulk, newWriteVersion, deadlineMillis);
+    return new RequestOptions(
+        confidence, quorum, bulk, newWriteVersion, deadlineMillis, fallbackMillis);
   }
 
   /** Sets the time limit of the whole call, including failover. */
@@ -56,7 +71,26 @@ public final class RequestOptions {
       throw new IllegalArgumentException(
           "deadline must be from 1 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + deadline);
     }
-    return new RequestOptions(confidence, quorum, bulk, writeVersion, (int) deadline.toMillis());
+    return new RequestOptions(
+        confidence, quorum, bulk, writeVersion, (int) deadline.toMillis(), fallbackMillis);
+  }
+
+  /**
+   * Lets a read of keys that has not reached its confidence after {@code delay}, in whole
+   * milliseconds, return the answer of confidence 0. That answer has the path {@code FALLBACK}, and
+   * states its own confidence. Other calls ignore this option.
+   */
+  public RequestOptions withFallback(Duration delay) {
+    if (delay.isNegative() || delay.compareTo(Duration.ofMillis(Limits.MAX_DEADLINE_MILLIS)) > 0) {
+      throw new IllegalArgumentException(
+          "fallback must be from 0 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + delay);
+    }
+    return new RequestOptions(
+        confidence, quorum, bulk, writeVersion, deadlineMillis, (int) delay.toMillis());
+  }
+
+  public int getFallbackMillis() {
+    return fallbackMillis;
   }
 
   public double getConfidence() {

@@ -51,5 +51,9 @@ public final class ErrorDetails {
   /** Follows {@code UNAVAILABLE} from a read replica whose row is overdue. */
   public static final String EXPIRY_NEEDS_VOTER = "only a voter can expire the key";
 
+  /** Follows {@code UNAVAILABLE} from a read replica whose streams lag. */
+  public static final String SESSION_NEEDS_VOTER =
+      "the streams lag, and only the region's voter can keep the session";
+
   private ErrorDetails() {}
 }

@@ -12,10 +12,12 @@ public enum ReadPath {
   /** N-W+1 replicas answered. */
   QUORUM,
   /** The Java client answered from its near cache, under a lease that proves the answer current. */
-  LEASE;
+  LEASE,
+  /** The confidence was not reached within the read's {@code FALLBACK}, so one replica answered. */
+  FALLBACK;
 
   /** The paths by which a node answers. */
-  public static final List<ReadPath> NODE_PATHS = List.of(WATERMARK, ESTIMATE, QUORUM);
+  public static final List<ReadPath> NODE_PATHS = List.of(WATERMARK, ESTIMATE, QUORUM, FALLBACK);
 
   private final String wireName = name().toLowerCase(Locale.ROOT);
 

@@ -120,6 +120,16 @@ public final class SessionToken {
     }
   }
 
+  /** Returns whether no clock exceeds the same region's in both of the other tokens. */
+  public boolean isCoveredBy(SessionToken first, SessionToken second) {
+    for (int index = 0; index < regionClocks.length; index++) {
+      if (regionClocks[index] > Math.max(first.regionClocks[index], second.regionClocks[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the highest clock among the entries that a reply of {@code memberId} raises. */
   public long getClock(int memberId) {
     return memberId < regionClocks.length ? regionClocks[memberId] : getHighestClock();

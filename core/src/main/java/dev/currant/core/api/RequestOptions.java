@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
 public final class RequestOptions {
   public static final double DEFAULT_CONFIDENCE = 0.999;
+  public static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
+  public static final long NO_FALLBACK = Long.MAX_VALUE;
 
   /** The required confidence p, from 0 to 1. Reads only. */
   public double confidence = DEFAULT_CONFIDENCE;
@@ -56,7 +58,16 @@ public final class RequestOptions {
   public long ttlMillis;
 
   /** The time limit, from the moment at which the replica is handed the request. */
-  public long timeoutNanos = 1_000_000_000;
+  public long timeoutNanos = DEFAULT_TIMEOUT_NANOS;
+
+  /** After this time, a read of a key proceeds at confidence 0. Or {@link #NO_FALLBACK}. */
+  public long fallbackNanos = NO_FALLBACK;
+
+  /** Whether the read has fallen back. See {@link #copyAsFallback}. */
+  public boolean isFallback;
+
+  /** Whether the sender tries the region's voter before a read replica that is cut off. */
+  public boolean senderPrefersVoter;
 
   /** The highest clock in the session token among the regions other than this replica's, or 0. */
   public long sessionClock;
@@ -110,8 +121,34 @@ public final class RequestOptions {
     return tokenless || awaitsSettledEntries;
   }
 
+  /** Returns whether the read may still fall back. At confidence 0, that would change nothing. */
+  public boolean hasFallback() {
+    return fallbackNanos < timeoutNanos && (confidence > 0 || quorum);
+  }
+
+  /** Returns whether the read can succeed in an isolated region. */
+  public boolean acceptsUnprovenRow() {
+    return hasFallback() || (confidence == 0 && !quorum);
+  }
+
+  /** Sets {@code target} to the options with which this read falls back, and returns it. */
+  public RequestOptions copyAsFallback(RequestOptions target) {
+    copyTo(target);
+    target.isFallback = true;
+    target.confidence = 0;
+    target.quorum = false;
+    target.awaitsOwnWrites = false;
+    target.tokenless = false;
+    target.awaitsSettledEntries = false;
+    target.renewsErrorBudget = false;
+    return target;
+  }
+
   public RequestOptions copyOptions() {
-    RequestOptions copy = new RequestOptions();
+    return copyTo(new RequestOptions());
+  }
+
+  private RequestOptions copyTo(RequestOptions copy) {
     copy.confidence = confidence;
     copy.quorum = quorum;
     copy.renewsErrorBudget = renewsErrorBudget;
@@ -125,6 +162,9 @@ public final class RequestOptions {
     copy.ttlMillis = ttlMillis;
     copy.includesExpiredRows = includesExpiredRows;
     copy.timeoutNanos = timeoutNanos;
+    copy.fallbackNanos = fallbackNanos;
+    copy.isFallback = isFallback;
+    copy.senderPrefersVoter = senderPrefersVoter;
     copy.sessionClock = sessionClock;
     copy.seenClock = seenClock;
     copy.lostNanos = lostNanos;

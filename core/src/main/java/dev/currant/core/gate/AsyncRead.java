@@ -2,6 +2,7 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
@@ -24,6 +25,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
    */
   private static final int REWRITE_POLL_DIVISOR = 8;
 
+  /** During a cut, further reads that would wait fail at once. See {@link #failsFast}. */
+  private static final int MAX_WAITING_READS_IN_CUT = 512;
+
   private final ReaderContext context;
   private final byte[] key;
   private final RequestOptions options;
@@ -32,7 +36,10 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   /** Null for a read with a token. */
   private final @Nullable VersionSelector selector;
 
+  /** The end of this attempt: the time of the fallback, or else {@link #deadlineNanos}. */
   private final long timeoutEndNanos;
+
+  private final long deadlineNanos;
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
   private boolean awaitsPurgeBound;
@@ -64,7 +71,14 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.options = options.copyOptions();
     this.check = check;
     this.arrivalNanos = check.nowNanos;
-    this.timeoutEndNanos = arrivalNanos + options.timeoutNanos;
+    this.deadlineNanos = arrivalNanos + options.timeoutNanos;
+    if (options.hasFallback()) {
+      this.options.timeoutNanos = options.fallbackNanos;
+      // An accepted answer can still be replaced by the fallback while it waits to settle.
+      this.options.renewsErrorBudget &= !options.tokenless;
+      check.renewsErrorBudget = this.options.renewsErrorBudget;
+    }
+    this.timeoutEndNanos = arrivalNanos + this.options.timeoutNanos;
     this.startClock = context.shared.gate.expiryClock.getHighestClock(arrivalNanos);
     this.shardLeadMillis = context.getShardLeadMillis(arrivalNanos);
     this.callback = callback;
@@ -100,16 +114,57 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   @Override
   public void onFailure(ErrorCode code, String message) {
     context.asyncReadCount--;
+    if (code == ErrorCode.DEADLINE && hasFallback()) {
+      startFallback();
+      return;
+    }
     context.counters.countFailure();
     beginWait(WaitReason.NONE);
     callback.observeFailedWait(result.waitReason);
     callback.onFailure(code, message);
   }
 
-  /** Another shard answers this read, so it counts as no failure. */
+  private boolean hasFallback() {
+    return timeoutEndNanos < deadlineNanos;
+  }
+
+  private void startFallback() {
+    long nowNanos = context.shared.local.getNowNanos();
+    RequestOptions fallbackOptions = options.copyAsFallback(new RequestOptions());
+    fallbackOptions.timeoutNanos = Math.max(0, deadlineNanos - nowNanos);
+    GateCheck fallbackCheck = context.createCheck();
+    fallbackCheck.measureGap(
+        key,
+        0,
+        key.length,
+        check.slot,
+        fallbackOptions,
+        nowNanos,
+        context.shared.gate.getSnapshot());
+    AsyncRead fallback = new AsyncRead(context, key, fallbackOptions, fallbackCheck, callback);
+    beginWait(WaitReason.NONE);
+    fallback.longestWaitNanos = longestWaitNanos;
+    fallback.result.waitReason = result.waitReason;
+    fallback.result.refused = true;
+    if (context.shared.local.getState() == ReplicaState.SERVING) {
+      fallback.startRead();
+    } else {
+      fallback.onFailure(ErrorCode.UNAVAILABLE, WaitingReads.NOT_SERVING_MESSAGE);
+    }
+  }
+
   void refuseSlot() {
+    referRead(ErrorDetails.SLOT_NOT_SERVED);
+  }
+
+  private void referToVoter() {
+    context.executor.execute(() -> referRead(ErrorDetails.SESSION_NEEDS_VOTER));
+  }
+
+  /** Another node answers this read, so it counts as no failure. */
+  private void referRead(String message) {
     context.asyncReadCount--;
-    callback.onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+    callback.onFailure(ErrorCode.UNAVAILABLE, message);
   }
 
   private void retryOrRefuseSlot() {
@@ -126,6 +181,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
       retryOrRefuseSlot();
     } else if (check.awaitsPurgeBound(row)) {
       awaitPurgeBound();
+    } else if (check.needsVoterForRow(row, options)) {
+      referToVoter();
     } else if (context.scorer.tryAccept(result, check)) {
       context.executor.execute(this::answerOnceSettled);
     } else {
@@ -136,14 +193,37 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private void awaitPermit(long toleratedGapNanos) {
     result.refused = !options.quorum;
     beginWait(awaitsPurgeBound ? WaitReason.PURGE_BOUND : check.findWaitReason(options));
-    context.awaitPermit(
-        key,
-        options,
-        arrivalNanos,
-        toleratedGapNanos,
-        awaitsPurgeBound,
-        this::usePermit,
-        this::onFailure);
+    if (check.needsVoterForSession(options)) {
+      referToVoter();
+    } else if (failsFast() && isUngated() && !check.isSessionCovered(options, check.snapshot)) {
+      failLater("the node is cut off, and has not reached the session's token");
+    } else if (failsFast() && context.counters.getWaitingCount() >= MAX_WAITING_READS_IN_CUT) {
+      failLater("the node is cut off, and cannot reach the confidence");
+    } else {
+      context.awaitPermit(
+          key,
+          options,
+          arrivalNanos,
+          toleratedGapNanos,
+          awaitsPurgeBound,
+          /* endsPunctually= */ hasFallback(),
+          this::usePermit,
+          this::onFailure);
+    }
+  }
+
+  /** Only a read with a longer timeout than the default waits for the end of a cut in any case. */
+  private boolean failsFast() {
+    return context.shared.gate.reachability.isCutOff()
+        && options.timeoutNanos <= RequestOptions.DEFAULT_TIMEOUT_NANOS;
+  }
+
+  private boolean isUngated() {
+    return options.confidence == 0 && !options.quorum;
+  }
+
+  private void failLater(String message) {
+    context.executor.execute(() -> onFailure(ErrorCode.DEADLINE, message));
   }
 
   private void awaitPurgeBound() {
@@ -230,6 +310,10 @@ final class AsyncRead implements RequestCallback<ReadResult> {
           () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
       return;
     }
+    if (failsFast() && isUngated()) {
+      failLater("the node is cut off, and cannot confirm the key's expiry");
+      return;
+    }
     long nowNanos = context.shared.local.getNowNanos();
     if (nextRewriteRequestNanos == Times.DISTANT_PAST) {
       result.refused = true;
@@ -256,7 +340,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         this::computeExpiryCheckNanos,
         timeoutEndNanos,
         () -> {
-          result.row.markExpired();
+          result.markExpired();
           onSuccess(result);
         },
         this::failExpiryWait);

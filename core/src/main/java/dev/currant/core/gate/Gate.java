@@ -36,6 +36,7 @@ public final class Gate {
   final Forecaster forecaster;
   final HeldKeys heldKeys;
   final ExpiryClock expiryClock;
+  final Reachability reachability;
   private long horizonNanos = DISTANT_PAST;
   private long baseHorizonNanos = DISTANT_PAST;
   private long streamClock;
@@ -59,6 +60,7 @@ public final class Gate {
         new DueClockUpdater(local.recentVersions.clock, peers, local.config.replicaCount());
     this.heldKeys = heldKeys;
     this.expiryClock = new ExpiryClock(local, peers);
+    this.reachability = new Reachability(local, peers);
     this.snapshot = createSnapshot(local.getNowNanos());
   }
 
@@ -106,6 +108,10 @@ public final class Gate {
   public void publishSnapshot(long nowNanos) {
     local.recentVersions.removeSettledVersions(nowNanos);
     expiryClock.updateBounds(nowNanos);
+    reachability.updateState(nowNanos);
+    if (local.getState() == ReplicaState.SERVING) {
+      local.commitClocks.addCheckpointIfDue(nowNanos);
+    }
     if (local.config.usesDueTimes()) {
       dueClockUpdater.updateClock(nowNanos);
       table.updateEarliestDueTime(local.recentVersions.clock.convertToContinuous(nowNanos));

@@ -7,6 +7,7 @@ import dev.currant.core.due.DueClock;
 import dev.currant.core.due.VersionSelector;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.SlotView;
+import dev.currant.core.peer.CommitClocks;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.replication.EntryTable;
@@ -33,6 +34,7 @@ final class GateCheck {
   int keyLength;
   int slot;
   double confidence;
+  boolean isFallback;
   boolean renewsErrorBudget;
   @Nullable DeferredAnswers deferredAnswers;
 
@@ -64,6 +66,8 @@ final class GateCheck {
   private final DueClock dueClock;
   private final Gate gate;
   private final EntryTable table;
+  private final CommitClocks commitClocks;
+  private final boolean isReadReplica;
   private final boolean holdsAdaptive;
 
   GateCheck(Gate gate, EntryTable table, LocalReplica local) {
@@ -73,6 +77,8 @@ final class GateCheck {
     this.dueClock = local.recentVersions.clock;
     this.gate = gate;
     this.table = table;
+    this.commitClocks = local.commitClocks;
+    this.isReadReplica = local.config.isReadReplica();
     this.holdsAdaptive = gate.heldKeys.isEnabled();
     this.snapshot = gate.getSnapshot();
   }
@@ -90,6 +96,7 @@ final class GateCheck {
     this.nowNanos = batchNanos;
     this.slot = slot;
     this.confidence = options.confidence;
+    this.isFallback = options.isFallback;
     this.renewsErrorBudget = options.renewsErrorBudget;
     this.deferredAnswers = options.deferredAnswers;
     this.unheldBucket = NO_BUCKET;
@@ -186,6 +193,38 @@ final class GateCheck {
         startNanos,
         Math.max(Math.max(options.sessionClock, options.seenClock), purgeBound.getKnownBound()),
         gapNanos > 0 || slotView.isClosed(slot) ? VersionSelector.NEWEST_VERSION : minVersion);
+  }
+
+  /**
+   * Returns the value of {@code ReadResult.commitClock} for an unexpired row. Every voter of a
+   * region accepts the current clock of another, so a voter's proven reads skip the search.
+   */
+  long findCommitClock(Row row) {
+    return isReadReplica || isUnproven()
+        ? commitClocks.findCommitClock(row)
+        : CommitClocks.CURRENT_CLOCK;
+  }
+
+  /** Returns whether this read replica's token for {@code row} could fail the session in a cut. */
+  boolean needsVoterForRow(Row row, RequestOptions options) {
+    return isReadReplica
+        && isUnproven()
+        && gate.reachability.isRegionVoterReachable()
+        && !(options.senderPrefersVoter && gate.reachability.isCutOff())
+        && (commitClocks.findCommitClock(row) > snapshot.streamClock() || row.isDeadlineFinal());
+  }
+
+  /** Returns whether the session may be ahead of this read replica until a cut ends. */
+  boolean needsVoterForSession(RequestOptions options) {
+    return isReadReplica
+        && isUnproven()
+        && !options.quorum
+        && (gate.reachability.isRegionVoterReachable() || gate.reachability.isCutOff())
+        && !isSessionCovered(options, snapshot);
+  }
+
+  private boolean isUnproven() {
+    return confidence == 0 && startNanos > snapshot.horizonNanos();
   }
 
   /** Returns why a read that the gate has refused must wait. */

@@ -26,6 +26,7 @@ import java.util.function.BiConsumer;
  * entries, and only then the row.
  */
 final class GatedReader implements ReplicaReader {
+  /** Reads that can succeed in a cut have as much room again, which the others cannot fill. */
   private static final int MAX_ASYNC_READS = 65_536;
 
   private final ReaderContext context;
@@ -34,6 +35,7 @@ final class GatedReader implements ReplicaReader {
   private final GateCheck check;
   private final VersionSelector selector;
   private final boolean lazy;
+  private final RequestOptions fallbackOptions = new RequestOptions();
 
   private long batchNanos = Times.DISTANT_PAST;
   private boolean serving;
@@ -73,8 +75,9 @@ final class GatedReader implements ReplicaReader {
       int keyOffset,
       int keyLength,
       int slot,
-      RequestOptions options,
+      RequestOptions requestedOptions,
       ReadResult result) {
+    RequestOptions options = selectOptions(requestedOptions);
     check.measureGap(keyBuffer, keyOffset, keyLength, slot, options, batchNanos, snapshot);
     hasTokenlessReads |= options.tokenless;
     sampler.observeRead(keyBuffer, keyOffset, keyLength);
@@ -85,11 +88,21 @@ final class GatedReader implements ReplicaReader {
             && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
             && (!options.tokenless
                 || trySelectSettledRow(keyBuffer, keyOffset, keyLength, options, result.row))
-            && check.isSlotServed(result.row);
+            && check.isSlotServed(result.row)
+            && !check.needsVoterForRow(result.row, options);
     return isRead
         && (result.row.hasDeadline()
             ? tryAcceptExpiringRow(options, result)
             : context.scorer.tryAccept(result, check));
+  }
+
+  /** The result is valid until the next call. */
+  private RequestOptions selectOptions(RequestOptions options) {
+    return options.hasFallback()
+            && context.shared.gate.reachability.skipsFallbackWait(
+                options, batchNanos - snapshot.horizonNanos())
+        ? options.copyAsFallback(fallbackOptions)
+        : options;
   }
 
   private boolean tryAcceptExpiringRow(RequestOptions options, ReadResult result) {
@@ -104,7 +117,7 @@ final class GatedReader implements ReplicaReader {
                 deadlineClock, options.quorum, batchNanos)
             && context.scorer.tryAccept(result, check);
     if (isExpired) {
-      result.row.markExpired();
+      result.markExpired();
     }
     return isExpired;
   }
@@ -168,7 +181,8 @@ final class GatedReader implements ReplicaReader {
 
   @Override
   public void readAsync(
-      byte[] key, int slot, RequestOptions options, RequestCallback<ReadResult> callback) {
+      byte[] key, int slot, RequestOptions requestedOptions, RequestCallback<ReadResult> callback) {
+    RequestOptions options = selectOptions(requestedOptions);
     if (options.tokenless) {
       local.recentVersions.recordTokenlessRead(batchNanos);
     }
@@ -177,7 +191,7 @@ final class GatedReader implements ReplicaReader {
       context.executor.execute(() -> read.onFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE));
     } else if (!local.slots.canRead(slot)) {
       context.executor.execute(read::refuseSlot);
-    } else if (context.asyncReadCount > MAX_ASYNC_READS) {
+    } else if (context.asyncReadCount > (options.acceptsUnprovenRow() ? 2 : 1) * MAX_ASYNC_READS) {
       context.executor.execute(() -> read.onFailure(ErrorCode.BUSY, "too many reads are waiting"));
     } else {
       read.startRead();
@@ -192,6 +206,7 @@ final class GatedReader implements ReplicaReader {
         batchNanos,
         0,
         /* awaitsPurgeBound= */ false,
+        /* endsPunctually= */ false,
         _ -> callback.onSuccess(local.getSessionClock()),
         callback::onFailure);
   }

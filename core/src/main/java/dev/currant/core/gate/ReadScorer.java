@@ -203,9 +203,10 @@ final class ReadScorer {
 
   private void acceptRead(ReadResult result, GateCheck check, ReadPath path, double confidence) {
     check.reportPurgeBound(result.row);
-    result.path = path;
+    result.path = check.isFallback ? ReadPath.FALLBACK : path;
     result.confidence = confidence;
-    counters.countAnswer(path);
+    result.commitClock = check.findCommitClock(result.row);
+    counters.countAnswer(result.path);
     if (path != ReadPath.QUORUM && check.renewsErrorBudget) {
       if (check.deferredAnswers == null) {
         answerCounter.accept(check.confidence);

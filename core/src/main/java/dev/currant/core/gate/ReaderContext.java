@@ -21,6 +21,7 @@ final class ReaderContext {
 
   final UnsettledReads unsettledReads;
   private final WaitingReads waitingReads;
+  private final ReaderTimer timer;
   int asyncReadCount;
 
   ReaderContext(ReaderFactory shared, ReadCounters counters, Executor executor, ReaderTimer timer) {
@@ -28,6 +29,7 @@ final class ReaderContext {
     this.rowStore = shared.local.environment.rowStore();
     this.counters = counters;
     this.executor = executor;
+    this.timer = timer;
     this.scorer = new ReadScorer(this, shared.estimator);
     this.unsettledReads = new UnsettledReads(this, timer);
     this.waitingReads = new WaitingReads(this);
@@ -75,37 +77,82 @@ final class ReaderContext {
                     : () -> onRead.accept(row)));
   }
 
-  /** Lets a read wait for more replicas. Its outcome arrives in a later task of this thread. */
+  /**
+   * Lets a read wait for more replicas. Its outcome arrives in a later task of this thread.
+   *
+   * @param endsPunctually whether the timeout must not depend on the replica thread, or on the
+   *     number of waiting reads
+   */
   void awaitPermit(
       byte @Nullable [] key,
       RequestOptions options,
       long arrivalNanos,
       long toleratedGapNanos,
       boolean awaitsPurgeBound,
+      boolean endsPunctually,
       Consumer<WaitingRead.Permit> onPermit,
       BiConsumer<ErrorCode, String> onFailure) {
-    RequestCallback<WaitingRead.Permit> callback =
-        new RequestCallback<>() {
-          @Override
-          public void onSuccess(WaitingRead.Permit permit) {
-            executor.execute(
-                () -> {
-                  counters.countWaitEnd();
-                  onPermit.accept(permit);
-                });
-          }
-
-          @Override
-          public void onFailure(ErrorCode code, String message) {
-            executor.execute(
-                () -> {
-                  counters.countWaitEnd();
-                  onFailure.accept(code, message);
-                });
-          }
-        };
+    PermitCallback callback = new PermitCallback(onPermit, onFailure);
+    WaitingRead read =
+        new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, awaitsPurgeBound, callback);
     counters.countWaitStart();
-    waitingReads.addRead(
-        new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, awaitsPurgeBound, callback));
+    waitingReads.addRead(read);
+    if (endsPunctually) {
+      callback.failAtDeadline(read);
+    }
+  }
+
+  /** Passes the first outcome of a wait to this thread. */
+  private final class PermitCallback implements RequestCallback<WaitingRead.Permit> {
+    private final Consumer<WaitingRead.Permit> onPermit;
+    private final BiConsumer<ErrorCode, String> onFailure;
+    private boolean hasEnded;
+
+    PermitCallback(Consumer<WaitingRead.Permit> onPermit, BiConsumer<ErrorCode, String> onFailure) {
+      this.onPermit = onPermit;
+      this.onFailure = onFailure;
+    }
+
+    @Override
+    public void onSuccess(WaitingRead.Permit permit) {
+      executor.execute(
+          () -> {
+            if (tryEndWait()) {
+              onPermit.accept(permit);
+            }
+          });
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      executor.execute(
+          () -> {
+            if (tryEndWait()) {
+              onFailure.accept(code, message);
+            }
+          });
+    }
+
+    void failAtDeadline(WaitingRead read) {
+      if (hasEnded) {
+        return;
+      }
+      long remainingNanos = read.deadlineNanos - shared.local.getNowNanos();
+      if (remainingNanos > 0) {
+        timer.scheduleTask(() -> failAtDeadline(read), remainingNanos);
+      } else {
+        var _ = read.tryClaim();
+        onFailure(ErrorCode.DEADLINE, WaitingRead.DEADLINE_MESSAGE);
+      }
+    }
+
+    private boolean tryEndWait() {
+      if (hasEnded) {
+        return false;
+      }
+      hasEnded = true;
+      counters.countWaitEnd();
+      return true;
+    }
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * and the one that claims it reports the outcome.
  */
 final class WaitingRead {
+  static final String DEADLINE_MESSAGE = "the confidence was not reached in time";
 
   /**
    * Allows a read of the local row.
@@ -128,7 +129,7 @@ final class WaitingRead {
   void reportFailure(boolean serving) {
     reportFailure(
         serving ? ErrorCode.DEADLINE : ErrorCode.UNAVAILABLE,
-        serving ? "the confidence was not reached in time" : WaitingReads.NOT_SERVING_MESSAGE);
+        serving ? DEADLINE_MESSAGE : WaitingReads.NOT_SERVING_MESSAGE);
   }
 
   void reportFailure(ErrorCode code, String message) {

@@ -34,6 +34,7 @@ public final class LocalReplica {
   public final InstallHistory installHistory;
   public final RecentInstalls recentInstalls;
   public final RecentVersions recentVersions;
+  public final CommitClocks commitClocks;
   public final TimerQueue timers = new TimerQueue();
 
   /** No watermark of an earlier incarnation is above this clock, unless the disk is old. */
@@ -81,6 +82,8 @@ public final class LocalReplica {
     moves.copies().addImportListener(recentInstalls);
     this.recentVersions = new RecentVersions(config, environment.rowStore(), recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
+    this.commitClocks = new CommitClocks(this);
+    moves.copies().addImportListener(commitClocks);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.hadShardData = recovered.hasShardData();
     this.diskComplete = recovered.diskComplete();

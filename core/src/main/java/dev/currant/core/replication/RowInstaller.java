@@ -46,6 +46,7 @@ final class RowInstaller {
 
   private void installOrDeferRows(Payload payload) {
     RowStore rowStore = local.environment.rowStore();
+    local.commitClocks.recordInstallation(payload.getVersion());
     if (local.slots.copies.defersRows(payload)) {
       for (Entry row : local.slots.copies.deferRows(payload.getEntries())) {
         rowStore.installRow(row, historyUpdater);

@@ -179,6 +179,7 @@ public final class RespReader {
       case 'w' -> ReadPath.WATERMARK;
       case 'e' -> ReadPath.ESTIMATE;
       case 'q' -> ReadPath.QUORUM;
+      case 'f' -> ReadPath.FALLBACK;
       default -> throw new ProtocolException("unknown read path");
     };
   }

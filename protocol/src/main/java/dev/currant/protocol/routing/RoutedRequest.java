@@ -18,6 +18,9 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
 
   public long deadlineNanos;
 
+  /** The {@code FALLBACK} time of a read, or {@link Long#MAX_VALUE}. */
+  public long fallbackNanos = Long.MAX_VALUE;
+
   /** Links the router's active requests. Before the request starts, its owner may use it. */
   public @Nullable R nextRequest;
 
@@ -95,6 +98,20 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
 
   /** Returns whether this read's token is so old that no healthy copy must wait for it. */
   public abstract boolean checksVersions();
+
+  /** Returns the number of arguments that {@link #encodeFallback} writes. */
+  public final int countFallbackArguments() {
+    return fallbackNanos == Long.MAX_VALUE ? 0 : 2;
+  }
+
+  /** Writes the rest of the {@code FALLBACK} time, so that a later attempt does not wait again. */
+  public final void encodeFallback(RespEncoder writer, long nowNanos) {
+    if (fallbackNanos != Long.MAX_VALUE) {
+      long remainingNanos = fallbackNanos - Math.max(0, nowNanos - timingStartNanos);
+      writer.writeBulk("FALLBACK");
+      writer.writeBulkNumber(Math.max(0, -Math.floorDiv(-remainingNanos, Times.NANOS_PER_MILLI)));
+    }
+  }
 
   /** Returns whether the router needs a further reply, even after the request has finished. */
   public final boolean hasTimedAttempt() {

@@ -109,11 +109,7 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       if (request.isRead()) {
         startDuplicates(request, avoidsRegion, nowNanos);
       }
-      T target =
-          selector.selectTarget(
-              request.allowsReadReplica(),
-              findExcludedMask(request),
-              findAvoidedMask(request, avoidsRegion));
+      T target = selectTarget(request, avoidsRegion);
       retryNanos =
           target == null
               ? sender.handleMissingTarget(request, nowNanos)
@@ -321,6 +317,19 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
     if (request.lane != null) {
       request.lane.resumeWrites(resumer, nowNanos);
     }
+  }
+
+  /** A read that would fall back before another region can answer takes any healthy local copy. */
+  private @Nullable T selectTarget(R request, boolean avoidsRegion) {
+    int excludedMask = findExcludedMask(request);
+    T target =
+        selector.selectTarget(
+            request.allowsReadReplica(), excludedMask, findAvoidedMask(request, avoidsRegion));
+    if (target == null || target.isLocal() || target.getRoundTripNanos() < request.fallbackNanos) {
+      return target;
+    }
+    T localCopy = selector.selectHealthyLocalCopy(request.allowsReadReplica(), excludedMask);
+    return localCopy == null ? target : localCopy;
   }
 
   private int findExcludedMask(R request) {

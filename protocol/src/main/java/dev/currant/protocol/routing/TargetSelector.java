@@ -73,6 +73,11 @@ public final class TargetSelector<T extends Target> {
     return null;
   }
 
+  /** As {@link #selectTarget}, among the local copies. Unless one is ready, the voter is first. */
+  public @Nullable T selectHealthyLocalCopy(boolean allowsReadReplica, int excludedMask) {
+    return selectTarget(allowsReadReplica, excludedMask | ~localMask);
+  }
+
   /** Returns the best healthy copy that is not in {@code excludedMask}, or null. */
   public @Nullable T selectTarget(boolean allowsReadReplica, int excludedMask) {
     T best = allowsReadReplica ? selectLocalCopy(excludedMask) : null;

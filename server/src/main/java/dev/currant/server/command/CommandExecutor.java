@@ -65,13 +65,7 @@ public final class CommandExecutor {
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands =
         new KeyCommands(
-            arguments,
-            writer,
-            settings,
-            dispatcher,
-            blockingTasks,
-            services.redirector(),
-            services.getFeatureLevel());
+            arguments, writer, settings, dispatcher, blockingTasks, services.redirector());
     connectionCommands =
         new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());

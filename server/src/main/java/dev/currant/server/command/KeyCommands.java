@@ -2,7 +2,6 @@ package dev.currant.server.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.PendingReply;
@@ -47,8 +46,7 @@ final class KeyCommands {
       RequestSettings settings,
       Dispatcher dispatcher,
       BlockingTasks blockingTasks,
-      ClientRedirector redirector,
-      FeatureLevel featureLevel) {
+      ClientRedirector redirector) {
     this.arguments = arguments;
     this.writer = writer;
     this.settings = settings;
@@ -57,7 +55,7 @@ final class KeyCommands {
     this.redirector = redirector;
     this.optionParser = new OptionParser(arguments, settings, dispatcher);
     this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
-    this.writes = new WriteCommands(arguments, settings, dispatcher, optionParser, featureLevel);
+    this.writes = new WriteCommands(arguments, settings, dispatcher, optionParser);
   }
 
   void beginPipeline() {
@@ -71,7 +69,7 @@ final class KeyCommands {
     }
     settings.options.seenClock = session.seenClock.getClock();
     PendingReply reply = startRead(session, type);
-    if (!settings.options.tokenless) {
+    if (!settings.options.tokenless || settings.options.hasFallback()) {
       session.seenClock.recordCommand(reply);
     }
     return reply;
@@ -150,7 +148,7 @@ final class KeyCommands {
     }
     KeyLimits.checkKeyCount(endIndex - firstIndex);
     if (format.hasMetadata()) {
-      optionParser.parseOptions(session, endIndex, false);
+      optionParser.parseKeyReadOptions(session, endIndex);
     }
     if (redirector.isRedirecting() && tryRedirectRead(session, firstIndex, endIndex)) {
       return null;

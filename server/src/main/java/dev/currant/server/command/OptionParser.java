@@ -34,6 +34,7 @@ final class OptionParser {
     CONFIDENCE,
     QUORUM,
     DEADLINE,
+    FALLBACK,
     SESSION,
     CLOCK,
     ORIGINCLOCK,
@@ -65,6 +66,7 @@ final class OptionParser {
   private final Dispatcher dispatcher;
   private final RepeatedOptions repeatedOptions;
   private final OriginClocks originClocks;
+  private boolean acceptsFallback;
   private boolean hasOriginClock;
   private long queuedNanos;
 
@@ -86,6 +88,16 @@ final class OptionParser {
     parseArguments(session, firstIndex, write, /* commandOptions= */ null);
   }
 
+  /** As {@link #parseOptions}, for {@code CGET} and {@code CMGET}. */
+  void parseKeyReadOptions(ClientSession session, int firstIndex) {
+    acceptsFallback = true;
+    try {
+      parseOptions(session, firstIndex, /* write= */ false);
+    } finally {
+      acceptsFallback = false;
+    }
+  }
+
   /** As {@link #parseOptions}, for a write that also has {@code commandOptions}. */
   void parseWriteOptions(ClientSession session, int firstIndex, CommandOptions commandOptions) {
     int index = firstIndex;
@@ -102,6 +114,9 @@ final class OptionParser {
       @Nullable CommandOptions commandOptions) {
     if (firstIndex == arguments.getCount()
         || (settings.tagged && repeatedOptions.tryRepeatOptions(firstIndex, write, settings))) {
+      if (settings.options.fallbackNanos != RequestOptions.NO_FALLBACK) {
+        requireFallbackSupport();
+      }
       return;
     }
 
@@ -199,6 +214,11 @@ final class OptionParser {
           settings.senderEpoch =
               (int) arguments.parseInteger(index + 1, "EPOCH", 0, Integer.MAX_VALUE);
       case MAXVALUE -> parseMaxValue(index + 1);
+      case FALLBACK -> {
+        requireFallbackSupport();
+        long millis = arguments.parseInteger(index + 1, "FALLBACK", 0, Limits.MAX_DEADLINE_MILLIS);
+        settings.options.fallbackNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+      }
       case DEADLINE -> {
         long millis = arguments.parseInteger(index + 1, "DEADLINE", 1, Limits.MAX_DEADLINE_MILLIS);
         settings.options.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(millis);
@@ -206,6 +226,13 @@ final class OptionParser {
       }
     }
     return index + (takesValue ? 2 : 1);
+  }
+
+  private void requireFallbackSupport() {
+    if (!acceptsFallback) {
+      throw new CommandException("option FALLBACK applies only to CGET and CMGET");
+    }
+    dispatcher.shard.requireFinalizedUpgrade("reads with FALLBACK");
   }
 
   private CommandException createUnknownOptionError(int index, String callerOptionNames) {

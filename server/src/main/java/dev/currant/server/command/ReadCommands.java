@@ -9,6 +9,7 @@ import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.LocalShard;
 import dev.currant.server.request.ReadFormat;
 import dev.currant.server.request.ReadQuery;
 import dev.currant.server.request.ReadRequest;
@@ -79,6 +80,9 @@ final class ReadCommands {
       settings.refuseEstimates();
     }
     ReplyQueue replies = session.connection.getReplies();
+    if (settings.options.acceptsUnprovenRow()) {
+      replies.recordUnprovenRead();
+    }
     LocalReplicaView replica =
         dispatcher.reads.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
             ? null
@@ -95,6 +99,8 @@ final class ReadCommands {
     int start = writer.getSize();
     int existingKeyCount = 0;
     boolean readLocally = false;
+    long commitClock = 0;
+    boolean needsTime = false;
     ReadRequest request = null;
     format.writeHeader(writer, endIndex - firstIndex);
     boolean hasFieldNames = !format.hasMetadata() && endIndex < arguments.getCount();
@@ -117,6 +123,8 @@ final class ReadCommands {
           && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;
+        commitClock = Math.max(commitClock, result.commitClock);
+        needsTime |= LocalShard.needsTime(result);
         existingKeyCount += row.valueLength == Row.NO_VALUE ? 0 : 1;
         writeItem(format, start, replies);
       } else {
@@ -128,7 +136,7 @@ final class ReadCommands {
       }
     }
     if (replica != null && readLocally) {
-      dispatcher.shard.mergeSessionClock(settings.token, replica);
+      dispatcher.shard.mergeReadClock(settings, replica, commitClock, needsTime);
     }
     if (request == null) {
       format.writeTrailer(writer, existingKeyCount, settings.token);

@@ -1,6 +1,5 @@
 package dev.currant.server.command;
 
-import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.update.Expiry;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
@@ -33,7 +32,6 @@ final class WriteCommands {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final OptionParser optionParser;
-  private final FeatureLevel featureLevel;
   private final UpdateParser updateParser;
   private final WriteOperands operands;
 
@@ -41,9 +39,7 @@ final class WriteCommands {
       Arguments arguments,
       RequestSettings settings,
       Dispatcher dispatcher,
-      OptionParser optionParser,
-      FeatureLevel featureLevel) {
-    this.featureLevel = featureLevel;
+      OptionParser optionParser) {
     this.arguments = arguments;
     this.settings = settings;
     this.dispatcher = dispatcher;
@@ -254,17 +250,8 @@ final class WriteCommands {
     return request;
   }
 
-  /** A node that is not serving may have an empty disk, and has then not learned the level yet. */
   private void requireFinalizedUpgrade() {
-    if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
-      return;
-    } else if (dispatcher.shard.getServingView() == null) {
-      throw new CommandException(
-          ErrorCode.UNAVAILABLE,
-          "the node is not serving, and does not know whether the upgrade is finalized");
-    }
-    throw new CommandException(
-        "atomic updates, expiry and hashes need feature level 2; run 'currant cluster finalize-upgrade' once all nodes are upgraded");
+    dispatcher.shard.requireFinalizedUpgrade("atomic updates, expiry and hashes");
   }
 
   private static void checkUpdateSize(int sizeBytes) {

@@ -247,8 +247,10 @@ final class Link implements Target {
     boolean needsQuorum = request.monotonic && !isRegionVoter();
     addedCount += (request.monotonic ? 1 : 0) + (needsQuorum ? 1 : 0);
     addedCount += request.abandonmentCheck == null ? 0 : 2;
+    addedCount += request.countFallbackArguments();
     beginCommand(request.argumentCount + addedCount, request.id);
     writer.writeRaw(request.encodedArguments);
+    request.encodeFallback(writer, nowNanos);
     if (request.abandonmentCheck != null) {
       writer.writeBulk("WRITEID");
       writer.writeBulkNumber(request.id);

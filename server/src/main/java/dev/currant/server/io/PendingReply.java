@@ -81,6 +81,11 @@ public abstract class PendingReply {
     return false;
   }
 
+  /** Returns whether the request is a read that cannot succeed in an isolated region. */
+  protected boolean needsPeers() {
+    return isRead();
+  }
+
   protected abstract void writeReply(RespWriter writer);
 
   /** Returns true to run after all earlier untagged commands, and before all later ones. */

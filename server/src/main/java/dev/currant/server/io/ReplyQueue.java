@@ -56,6 +56,7 @@ public final class ReplyQueue {
   private long taggedReadBytes;
   private long untaggedBytes;
   private long taggedBytes;
+  private boolean hasUnprovenReads;
   private int barrierCount;
   private int peakReplyCount;
 
@@ -100,9 +101,19 @@ public final class ReplyQueue {
     totalReadCount += reply.isRead() ? 1 : 0;
     reply.tagged = tagged;
     reply.resp3 = writer.isResp3();
-    if (!tryChargeBytes(
-        reply, REPLY_OVERHEAD_BYTES + writer.getSize() - start + reply.getSizeBytes())) {
-      writer.writeError(ErrorCode.BUSY, "requests in progress have reached client_memory_mb");
+    boolean isShed =
+        hasUnprovenReads
+            && tagged
+            && reply.needsPeers()
+            && hasStalledReads(MAX_DRAINING_READ_BYTES);
+    if (isShed
+        || !tryChargeBytes(
+            reply, REPLY_OVERHEAD_BYTES + writer.getSize() - start + reply.getSizeBytes())) {
+      writer.writeError(
+          ErrorCode.BUSY,
+          isShed
+              ? "too many reads of this connection are waiting"
+              : "requests in progress have reached client_memory_mb");
       RequestSample sample = reply.getSample();
       if (sample != null) {
         sample.recordCompletion(ErrorCode.BUSY);
@@ -123,6 +134,19 @@ public final class ReplyQueue {
     if (reply.started) {
       reply.startRequest();
     }
+  }
+
+  /**
+   * Notes a read that can succeed in an isolated region. Waiting reads must not keep such reads in
+   * the socket, so from now on too many of them are refused instead of pausing the connection.
+   */
+  public void recordUnprovenRead() {
+    hasUnprovenReads = true;
+  }
+
+  private boolean hasStalledReads(long maxBytes) {
+    return taggedReadBytes > maxBytes
+        && clock.getMonotonicNanos() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS;
   }
 
   /** Returns whether an untagged command must wait before it reads or writes a row. */
@@ -167,8 +191,8 @@ public final class ReplyQueue {
    * @param draining whether the socket holds input from before a recent stall, or the disk is slow
    */
   boolean isFull(boolean draining) {
-    if (taggedReadBytes > (draining ? MAX_DRAINING_READ_BYTES : MAX_STALLED_READ_BYTES)
-        && clock.getMonotonicNanos() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
+    if (!hasUnprovenReads
+        && hasStalledReads(draining ? MAX_DRAINING_READ_BYTES : MAX_STALLED_READ_BYTES)) {
       return true;
     }
     if (untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE) {

@@ -43,7 +43,8 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
   private static final long MAX_BACKOFF_MILLIS = 5_000;
   private static final String CATCHING_UP = "catching up";
   private static final List<String> READ_COUNTERS =
-      List.of("reads_watermark", "reads_estimate", "reads_quorum", "reads_failed");
+      List.of(
+          "reads_watermark", "reads_estimate", "reads_quorum", "reads_fallback", "reads_failed");
 
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;

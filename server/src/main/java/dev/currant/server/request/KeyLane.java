@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -215,7 +216,8 @@ final class KeyLane {
   }
 
   private static boolean isTokenless(Operation operation) {
-    return operation.request.settings.options.includesSettledRows();
+    RequestOptions options = operation.request.settings.options;
+    return options.includesSettledRows() && !options.hasFallback();
   }
 
   private boolean tryStartWrite(Operation write) {

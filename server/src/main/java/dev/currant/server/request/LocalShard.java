@@ -1,9 +1,12 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.update.Expiry;
 import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
@@ -11,6 +14,7 @@ import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaProvider;
+import dev.currant.server.resp.CommandException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,7 @@ public final class LocalShard {
   private final HandbackFence handbackFence;
   private final int shardIndex;
   private final int memberId;
+  private final int regionIndex;
   private final boolean isReadReplica;
   private final boolean isOnlyVoter;
   private final boolean hasReplacedNode;
@@ -59,6 +64,7 @@ public final class LocalShard {
     this.handbackFence = handbackFence;
     this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
+    this.regionIndex = memberId % config.getReplicaConfig().replicaCount();
     this.isReadReplica = config.getNode().isReadReplica();
     this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
     this.hasReplacedNode = config.getNode().joinedVersion() > 0 && !isReadReplica;
@@ -124,6 +130,23 @@ public final class LocalShard {
     return supervisor.getFeatureLevel().isAtLeast(level);
   }
 
+  /**
+   * Rejects a command that needs {@code feature} before the upgrade is finalized. A node that is
+   * not serving may have an empty disk, and has then not learned the level yet.
+   */
+  public void requireFinalizedUpgrade(String feature) {
+    if (hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
+      return;
+    } else if (getServingView() == null) {
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE,
+          "the node is not serving, and does not know whether the upgrade is finalized");
+    }
+    throw new CommandException(
+        feature
+            + " need feature level 2; run 'currant cluster finalize-upgrade' once all nodes are upgraded");
+  }
+
   /** Returns the local replica if it was serving at {@link #beginPipeline}. */
   public @Nullable LocalReplicaView getServingView() {
     return serving ? view : null;
@@ -169,7 +192,34 @@ public final class LocalShard {
 
   /** Makes {@code token} cover all that was read from or written through {@code replica}. */
   public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
-    token.mergeLocalClock(memberId, replica.instance().replica().getSessionClock());
+    mergeClocks(token, replica, replica.instance().replica().getSessionClock());
+  }
+
+  /**
+   * Makes the token of {@code settings} cover the rows that were read from {@code replica}.
+   *
+   * @param commitClock the highest {@link ReadResult#commitClock} of those rows
+   * @param needsTime whether {@link #needsTime} holds for any of them
+   */
+  public void mergeReadClock(
+      RequestSettings settings, LocalReplicaView replica, long commitClock, boolean needsTime) {
+    long sessionClock = replica.instance().replica().getSessionClock();
+    mergeClocks(settings.token, replica, Math.min(commitClock, sessionClock));
+    if (settings.usesLeases && needsTime) {
+      settings.token.mergeLocalClock(regionIndex, sessionClock);
+    }
+  }
+
+  /**
+   * Returns whether a near cache needs the current clock with {@code result}: to keep a current
+   * row, or to compute a row's remaining lifetime.
+   */
+  public static boolean needsTime(ReadResult result) {
+    return result.confidence == 1 || result.row.hasDeadline();
+  }
+
+  private void mergeClocks(SessionToken token, LocalReplicaView replica, long clock) {
+    token.mergeLocalClock(memberId, clock);
     token.mergeClock(fenceRegionIndex, replica.slots().getFenceClock());
     if (hasReplacedNode) {
       // A replaced node that still runs takes this region's entry for its own. Its streams ended
@@ -186,6 +236,7 @@ public final class LocalShard {
         isReadReplica || (isOnlyVoter && handbackFence.isEnabled())
             ? settings.token.getHighestRemoteClock()
             : settings.token.getHighestForeignClock(memberId);
+    settings.options.senderPrefersVoter = settings.local;
     return settings.options;
   }
 

@@ -74,6 +74,11 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
+  protected boolean needsPeers() {
+    return !settings.options.acceptsUnprovenRow();
+  }
+
+  @Override
   boolean isPlainSet() {
     return false;
   }

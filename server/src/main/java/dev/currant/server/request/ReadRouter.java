@@ -9,6 +9,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.io.IoThread;
@@ -55,7 +56,8 @@ public final class ReadRouter {
   public void prepareRead(RequestSettings settings, boolean acceptsAnyCopy) {
     settings.monotonic =
         (settings.monotonic || !(settings.tagged || acceptsAnyCopy))
-            && settings.confidenceBillionths > 0;
+            && settings.confidenceBillionths > 0
+            && !settings.options.hasFallback();
     boolean hasNoToken =
         (settings.options.tokenless || !settings.explicitToken)
             && settings.confidenceBillionths > 0;
@@ -100,6 +102,7 @@ public final class ReadRouter {
       forwardRead(read, null);
     } else {
       RequestOptions options = shard.copyOptions(settings, read.deadlineNanos - nowNanos);
+      options.fallbackNanos = settings.computeFallbackNanos(nowNanos);
       replica.reader().readAsync(read.key, read.slot, options, new LocalRead(read, replica));
     }
   }
@@ -152,7 +155,8 @@ public final class ReadRouter {
 
     @Override
     public void onSuccess(ReadResult result) {
-      shard.mergeSessionClock(operation.request.settings.token, replica);
+      shard.mergeReadClock(
+          operation.request.settings, replica, result.commitClock, LocalShard.needsTime(result));
       operation.refused = result.refused;
       operation.waitReason = result.waitReason;
       int confidence = Confidence.roundDown(result.confidence);
@@ -189,8 +193,12 @@ public final class ReadRouter {
             ErrorCode.UNAVAILABLE, "node " + shard.getNodeId() + " cannot read the value now");
       } else {
         RequestSettings settings = operation.request.settings;
-        shard.mergeSessionClock(settings.token, replica);
-        if (settings.options.tokenless && row.version > gated.version) {
+        if (row.version > gated.version) {
+          shard.mergeSessionClock(settings.token, replica);
+        }
+        if (settings.options.tokenless
+            && row.version > gated.version
+            && gated.path != ReadPath.FALLBACK) {
           long nowNanos = clock.getMonotonicNanos();
           replica
               .reader()

@@ -372,6 +372,7 @@ final class RemoteCalls {
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
     request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
     request.checksVersions = checksVersions;
+    request.fallbackNanos = settings.computeFallbackNanos(clock.getMonotonicNanos());
     if (operation != null && operation.write) {
       if (operation.group != null && kind == Kind.WRITE && settings.options.requestId == 0) {
         request.requestId = random.nextLong(1, Long.MAX_VALUE);

@@ -19,7 +19,6 @@ public final class RequestSettings {
 
   private static final int DEFAULT_BILLIONTHS = 999_000_000;
   private static final double DEFAULT_CONFIDENCE = Confidence.convertToDouble(DEFAULT_BILLIONTHS);
-  private static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
 
   public final RequestOptions options;
 
@@ -113,7 +112,8 @@ public final class RequestSettings {
     options.awaitsSettledEntries = false;
     options.bulk = false;
     options.backfill = false;
-    options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
+    options.timeoutNanos = RequestOptions.DEFAULT_TIMEOUT_NANOS;
+    options.fallbackNanos = RequestOptions.NO_FALLBACK;
     options.lostNanos = 0;
     options.provenByEcho = false;
     options.afterClock = WriteFence.NO_AFTER_CLOCK;
@@ -146,6 +146,7 @@ public final class RequestSettings {
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;
+    options.fallbackNanos = source.options.fallbackNanos;
     options.lostNanos = source.options.lostNanos;
     options.provenByEcho = source.options.provenByEcho;
     options.afterClock = source.options.afterClock;
@@ -177,6 +178,13 @@ public final class RequestSettings {
   /** Returns the deadline of work that starts at {@code nowNanos}. */
   long computeDeadlineNanos(long nowNanos) {
     return (explicitDeadline ? arrivalNanos : nowNanos) + options.timeoutNanos;
+  }
+
+  /** Returns the rest of the {@code FALLBACK} time, or {@link RequestOptions#NO_FALLBACK}. */
+  long computeFallbackNanos(long nowNanos) {
+    return options.hasFallback()
+        ? Math.max(0, arrivalNanos + options.fallbackNanos - nowNanos)
+        : RequestOptions.NO_FALLBACK;
   }
 
   /** Returns whether the sender needs a row's stored value, type and deadline. */

@@ -226,6 +226,8 @@ public final class HistoryChecker {
       confidence.addViolation("a quorum read took another path", read);
     } else if (read.requestedConfidence() == 1 && read.path() == ReadPath.ESTIMATE) {
       confidence.addViolation("a read at p = 1 was estimated", read);
+    } else if (read.requestedConfidence() > 0 && read.path() == ReadPath.FALLBACK) {
+      confidence.addViolation("a read without FALLBACK fell back", read);
     }
   }
 
@@ -247,10 +249,10 @@ public final class HistoryChecker {
         part.readCounter().addRead(readClass, read.sentNanos(), isStale);
       }
     }
-    if (read.path() == ReadPath.ESTIMATE) {
+    if (read.isEstimated()) {
       calibration.addEstimatedRead(read.statedConfidence(), isStale);
     }
-    if (read.path() != ReadPath.ESTIMATE || read.statedConfidence() == 1) {
+    if (!read.isEstimated() || read.statedConfidence() == 1) {
       certainReads.countCheck();
       // A read within the clock error of the acknowledgement spends stale budget, but proves
       // nothing.

@@ -56,6 +56,29 @@ public record ReadRecord(
         ReadPath.WATERMARK);
   }
 
+  /** For a read with {@code FALLBACK}, whose answer on that path counts as one at p = 0. */
+  public ReadRecord permitFallback() {
+    return path != ReadPath.FALLBACK
+        ? this
+        : new ReadRecord(
+            sentNanos,
+            receivedNanos,
+            keyIndex,
+            sessionId,
+            regionIndex,
+            Mode.DYNAMIC,
+            0,
+            writeId,
+            version,
+            statedConfidence,
+            path);
+  }
+
+  /** Returns whether the stated confidence is a prediction. */
+  boolean isEstimated() {
+    return path == ReadPath.ESTIMATE || path == ReadPath.FALLBACK;
+  }
+
   boolean isPlain() {
     return sessionId == PLAIN_SESSION_ID;
   }

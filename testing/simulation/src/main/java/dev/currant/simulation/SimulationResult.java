@@ -5,6 +5,7 @@ import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The outcome of one run.
@@ -31,11 +32,14 @@ public record SimulationResult(
     return dynamicReadCounts.getOrDefault(path, 0L);
   }
 
-  /** Returns whether the stale bound was checked on a whole window, in a run with every path. */
+  /**
+   * Returns whether the stale bound was checked on a whole window, in a run with every gated path.
+   */
   public boolean fillsWindowWithAllPaths() {
     long readCount = dynamicReadCounts.values().stream().mapToLong(Long::longValue).sum();
     return scenario.isWithinTimingAssumption()
         && readCount >= HistoryChecker.WINDOW_SIZE
-        && ReadPath.NODE_PATHS.stream().allMatch(path -> getDynamicReadCount(path) > 0);
+        && Stream.of(ReadPath.WATERMARK, ReadPath.ESTIMATE, ReadPath.QUORUM)
+            .allMatch(path -> getDynamicReadCount(path) > 0);
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.client.internal.cache;
 
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.routing.VersionTable;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What all sessions of a client have seen of one shard: recent versions by key, and everything
  * older as a token. A read carries only that aged token, which every healthy replica and lease has
  * long passed, and its answer must reach the key's recent version. A version is forgotten only when
- * the aged token covers it.
+ * the aged token covers it. While the region's copies cannot prove their answers, as in a cut, the
+ * aged token stops advancing, since they may never pass a later one.
  *
  * <p>A session's own token, called its floor here, holds what has no record by key: imports, scans
  * and bulk writes. Owned by the shard's I/O thread, except where noted.
@@ -22,6 +24,9 @@ public final class VersionTracker {
 
   /** A token's clock is the node's at its last heartbeat. */
   private static final long MAX_TOKEN_LAG_NANOS = 100_000_000;
+
+  /** A generation with this many keys ends even while the region lags. It takes 32 MB. */
+  private static final int MAX_GENERATION_KEY_COUNT = 1_000_000;
 
   private static final long CLOCK_RATE_ERROR_DIVISOR = 8;
 
@@ -38,6 +43,10 @@ public final class VersionTracker {
   private VersionTable newerVersions = new VersionTable(0);
   private VersionTable olderVersions = new VersionTable(0);
   private long generationStartNanos;
+  private boolean isRegionLagging;
+
+  /** Whether the session of the last reply keeps its order without a record of the versions. */
+  private boolean isReplyCovered;
 
   public VersionTracker(SessionToken emptyToken, @Nullable NearCache cache, long nowNanos) {
     this.cache = cache;
@@ -69,6 +78,13 @@ public final class VersionTracker {
     }
   }
 
+  /** Records the path of an answer from the client's region, before the reply's token. */
+  public void recordLocalPath(ReadPath path) {
+    if (path != ReadPath.QUORUM) {
+      isRegionLagging = path != ReadPath.WATERMARK;
+    }
+  }
+
   /**
    * Records a reply's token, before its versions. The node echoes {@code floor}, which may be
    * forged, so only the clocks above it are shared with other sessions.
@@ -79,9 +95,11 @@ public final class VersionTracker {
    */
   public boolean recordToken(
       SessionToken replyToken, int clockIndex, SessionToken floor, long nowNanos) {
-    if (nowNanos - generationStartNanos >= GENERATION_NANOS) {
+    if (nowNanos - generationStartNanos >= GENERATION_NANOS
+        && (!isRegionLagging || newerVersions.getKeyCount() >= MAX_GENERATION_KEY_COUNT)) {
       startGeneration(nowNanos);
     }
+    isReplyCovered = isRegionLagging && replyToken.isCoveredBy(agedToken, floor);
     synchronized (currentToken) {
       currentToken.mergeClocksAbove(replyToken, floor);
     }
@@ -106,6 +124,9 @@ public final class VersionTracker {
       byte @Nullable [] value,
       KeyAttributes attributes,
       @Nullable LeaseRequest leaseRequest) {
+    if (isReplyCovered) {
+      return;
+    }
     long hash = LeaseGrant.hashKey(key);
     long recentVersion = newerVersions.raiseVersion(hash, version);
     if (cache == null || version < Math.max(recentVersion, olderVersions.getVersion(hash))) {

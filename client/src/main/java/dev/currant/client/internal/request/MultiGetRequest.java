@@ -99,6 +99,7 @@ public final class MultiGetRequest extends Request {
     super(owner, session, options, batch.countKeyBytes(keyIndexes));
     this.batch = batch;
     this.keyIndexes = keyIndexes;
+    enableFallback();
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
       Owner owner, SessionTokens session, RequestOptions options, byte[] key, boolean isCacheMiss) {
     super(owner, session, options, key, 0);
     this.isCacheMiss = isCacheMiss;
+    enableFallback();
   }
 
   @Override

@@ -110,6 +110,13 @@ public abstract class Request extends RoutedRequest<Request> {
 
   public abstract CallFuture<?> getFuture();
 
+  /** For a command that accepts {@code FALLBACK}. */
+  final void enableFallback() {
+    if (options.getFallbackMillis() != RequestOptions.NO_FALLBACK) {
+      fallbackNanos = options.getFallbackMillis() * Times.NANOS_PER_MILLI;
+    }
+  }
+
   /** Only a read that checks its keys' versions may go to a read replica. */
   @Override
   public final boolean allowsReadReplica() {
@@ -244,6 +251,15 @@ public abstract class Request extends RoutedRequest<Request> {
    * deadline]}, and for a rewrite {@code [value, isHash, deadline, write version]}.
    */
   final ReadResult readAnswer(RespReader reader) throws ProtocolException {
+    ReadResult answer = decodeAnswer(reader);
+    VersionTracker tracker = getShard().tracker;
+    if (tracker != null && replyingRegionIndex == getShard().localRegionIndex) {
+      tracker.recordLocalPath(answer.getPath());
+    }
+    return answer;
+  }
+
+  private ReadResult decodeAnswer(RespReader reader) throws ProtocolException {
     if (reader.peekType() != '*') {
       return ReplyElements.readItem(reader);
     }

@@ -63,7 +63,7 @@ public final class RequestEncoder {
     }
     int optionCount =
         request.isRead()
-            ? ReadOptionEncoder.countArguments(request.options)
+            ? ReadOptionEncoder.countArguments(request.options) + request.countFallbackArguments()
             : countWriteArguments(request);
     optionCount += request.allowsForwarding ? 0 : 1;
     writer.writeArrayHeader(COMMON_ARGUMENT_COUNT + request.getArgumentCount() + optionCount);
@@ -72,6 +72,7 @@ public final class RequestEncoder {
     request.encodeCommand(writer);
     if (request.isRead()) {
       readOptionEncoder.encodeOptions(request.options, writer);
+      request.encodeFallback(writer, sendNanos);
     } else {
       encodeWriteOptions(request);
     }

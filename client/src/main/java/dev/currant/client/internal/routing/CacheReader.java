@@ -62,9 +62,11 @@ public final class CacheReader {
     }
     CachedRow row =
         cache.findRow(key, tracker, session.getFloorClock(shard), nowNanos, wallMillis, refresher);
-    return row == null
-        ? null
-        : new ReadResult(row.copyValue(), row.isHash(), row.getVersion(), 1, ReadPath.LEASE);
+    if (row == null) {
+      return null;
+    }
+    session.getShardToken(shard).recordCacheHit();
+    return new ReadResult(row.copyValue(), row.isHash(), row.getVersion(), 1, ReadPath.LEASE);
   }
 
   /** As {@link #findResult}, for a miss that was counted. */

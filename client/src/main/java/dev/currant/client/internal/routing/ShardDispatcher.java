@@ -317,7 +317,9 @@ public final class ShardDispatcher
    */
   private void repeatOutdatedRead(Request request, Node node, long nowNanos) {
     request.behindMask |= node.attemptBit;
-    Node other = selector.selectLocalCopy(request.behindMask | request.refusedMask);
+    Node other =
+        selector.selectHealthyLocalCopy(
+            /* allowsReadReplica= */ true, request.behindMask | request.refusedMask);
     if (!node.isLocal() || nowNanos - request.getStartNanos() > MAX_VERSION_POLLING_NANOS) {
       request.sendsCurrentToken = true;
       routeRequest(request, nowNanos);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardState {
   public final int shardIndex;
+  public final int localRegionIndex;
   public final ClientClock clock;
   public final @Nullable Executor callbackExecutor;
 
@@ -31,6 +32,7 @@ public final class ShardState {
   public ShardState(
       int shardIndex, Topology topology, ClientClock clock, @Nullable Executor callbackExecutor) {
     this.shardIndex = shardIndex;
+    this.localRegionIndex = topology.regions.indexOf(topology.localRegion);
     this.clock = clock;
     this.callbackExecutor = callbackExecutor;
     this.voterMask = (1 << topology.regions.size()) - 1;

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardToken {
   private final SessionToken token;
   private final ShardState shard;
+
+  /** The tracked replies of this session. Another session's token may be unusable in a cut. */
+  private final SessionToken trackedToken;
+
+  private volatile boolean hasCacheHits;
   private volatile long highestClock;
   private byte[] lastMergedText = new byte[0];
   private byte @Nullable [] mergedImportText;
@@ -20,6 +25,7 @@ public final class ShardToken {
 
   ShardToken(SessionToken emptyToken, ShardState shard) {
     this.token = emptyToken;
+    this.trackedToken = emptyToken.copyToken();
     this.shard = shard;
   }
 
@@ -42,8 +48,18 @@ public final class ShardToken {
 
   /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
   public boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
+    synchronized (this) {
+      trackedToken.mergeToken(replyToken);
+    }
     VersionTracker tracker = shard.tracker;
     return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
+  }
+
+  /** Makes {@link #mergeInto} cover the rows that other sessions have cached. Thread-safe. */
+  public void recordCacheHit() {
+    if (!hasCacheHits) {
+      hasCacheHits = true;
+    }
   }
 
   long getHighestClock() {
@@ -78,8 +94,9 @@ public final class ShardToken {
 
   public synchronized void mergeInto(SessionToken target) {
     target.mergeToken(token);
+    target.mergeToken(trackedToken);
     VersionTracker tracker = shard.tracker;
-    if (tracker != null) {
+    if (tracker != null && hasCacheHits) {
       tracker.mergeCurrentTokenInto(target);
     }
   }

@@ -131,6 +131,7 @@ final class Call extends RecordedCall {
     options.ttlMillis = expiry.millis();
     options.maxReplacedVersion = maxReplacedVersion;
     options.timeoutNanos = timeoutNanos;
+    options.fallbackNanos = fallbackNanos;
     options.sessionClock = foreignSessionClock;
   }
 
@@ -139,7 +140,7 @@ final class Call extends RecordedCall {
     writeId = clients.getWrittenValues().identifyValue(keyIndex, result.row);
     setReadResult(result);
     expiryUnixMillis = result.row.getDeadlineMillis();
-    replySessionClock = sessionClock;
+    replySessionClock = Math.min(sessionClock, result.commitClock);
     clients.transmitReply(this);
   }
 
@@ -161,7 +162,8 @@ final class Call extends RecordedCall {
     if (message.equals(ErrorDetails.SLOT_NOT_SERVED) && clients.tryOtherShard(this)) {
       return;
     }
-    if (message.equals(ErrorDetails.EXPIRY_NEEDS_VOTER)) {
+    if (message.equals(ErrorDetails.EXPIRY_NEEDS_VOTER)
+        || message.equals(ErrorDetails.SESSION_NEEDS_VOTER)) {
       clients.forwardToVoter(this);
       return;
     }
@@ -177,6 +179,8 @@ final class Call extends RecordedCall {
     UpdateCheck.Kind kind;
     if (isWrite) {
       kind = condition == null ? UpdateCheck.Kind.WRITE : UpdateCheck.Kind.UPDATE;
+    } else if (hasFallenBack()) {
+      kind = UpdateCheck.Kind.ESTIMATED_READ;
     } else if (mode != ReadRecord.Mode.DYNAMIC) {
       kind = UpdateCheck.Kind.QUORUM_READ;
     } else {

@@ -251,7 +251,9 @@ public final class Clients {
           call.startPosition, call.version, call.observedId != ReadRecord.MISSING_VALUE, call);
     } else if (call.isWrite) {
       LinearizabilityCheck.checkWrite(call.startPosition, call.version, call);
-    } else if (call.isTokenless && (call.confidence == 1 || call.path != ReadPath.ESTIMATE)) {
+    } else if (call.isTokenless
+        && !call.hasFallenBack()
+        && (call.confidence == 1 || call.path != ReadPath.ESTIMATE)) {
       LinearizabilityCheck.checkRead(
           call.startPosition, call.version, call.writeId != ReadRecord.MISSING_VALUE, call);
     }
@@ -350,7 +352,7 @@ public final class Clients {
       } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
         countDynamicRead(call.path);
       }
-      if ((call.isWrite || call.isTokenless)
+      if ((call.isWrite || (call.isTokenless && !call.hasFallenBack()))
           && linearizability.recordReply(call.keyIndex, call.version)
           && call.isTokenless) {
         followNewVersion(call.keyIndex);

@@ -1,6 +1,7 @@
 package dev.currant.simulation.client;
 
 import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.history.WriteRecord;
@@ -17,6 +18,7 @@ public abstract class RecordedCall implements Request {
   public final int regionIndex;
   public ReadRecord.Mode mode = ReadRecord.Mode.DYNAMIC;
   public double confidence;
+  public long fallbackNanos = RequestOptions.NO_FALLBACK;
   public long sentNanos;
 
   /** The id of this write, or of the write whose value this read returned. */
@@ -67,9 +69,14 @@ public abstract class RecordedCall implements Request {
     statedConfidence = result.confidence;
   }
 
+  final boolean hasFallenBack() {
+    return path == ReadPath.FALLBACK && fallbackNanos != RequestOptions.NO_FALLBACK;
+  }
+
   /** Records a read as one at confidence 0, unless it rests on no clock. */
   final void exemptFromStaleness() {
-    if (path != ReadPath.QUORUM && statedConfidence >= confidence) {
+    if (path != ReadPath.QUORUM && (statedConfidence >= confidence || hasFallenBack())) {
+      mode = hasFallenBack() ? ReadRecord.Mode.DYNAMIC : mode;
       path = ReadPath.ESTIMATE;
       confidence = 0;
       statedConfidence = 0;
@@ -91,7 +98,7 @@ public abstract class RecordedCall implements Request {
               getWriteOutcome(),
               version));
     } else if (hasSucceeded()) {
-      history.addRead(
+      ReadRecord read =
           new ReadRecord(
               sentNanos,
               receivedNanos,
@@ -103,7 +110,8 @@ public abstract class RecordedCall implements Request {
               writeId,
               version,
               statedConfidence,
-              path));
+              path);
+      history.addRead(hasFallenBack() ? read.permitFallback() : read);
     }
   }
 

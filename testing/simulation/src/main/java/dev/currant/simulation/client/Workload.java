@@ -23,6 +23,8 @@ public final class Workload {
   private static final int SESSION_COUNT = 16;
   private static final double SESSION_PROBABILITY = 0.3;
 
+  private static final List<Integer> FALLBACK_MILLIS = List.of(0, 5, 5, 40, 300);
+
   private static final double BATCH_PROBABILITY = 0.15;
   private static final int MAX_BATCH_ROW_COUNT = 5;
   private static final double BACKFILL_PROBABILITY = 0.03;
@@ -162,6 +164,9 @@ public final class Workload {
     call.confidence = scenario.confidences.get(random.nextInt(scenario.confidences.size()));
     if (context.drawBoolean(scenario.quorumReadProbability)) {
       call.mode = ReadRecord.Mode.QUORUM;
+    }
+    if (scenario.fallbackProbability > 0 && context.drawBoolean(scenario.fallbackProbability)) {
+      call.fallbackNanos = context.drawElement(FALLBACK_MILLIS) * Durations.MILLISECOND;
     }
   }
 

@@ -25,6 +25,7 @@ final class CallGenerator {
   private static final List<Double> CONFIDENCES =
       List.of(0.0, 0.0, 1e-70, 0.999, 0.999, 0.999, 1.0);
   private static final RequestOptions ZERO_CONFIDENCE = RequestOptions.DEFAULT.withConfidence(0);
+  private static final List<Integer> FALLBACK_MILLIS = List.of(0, 5, 5, 40);
   private static final int MAX_BATCH_KEY_COUNT = 8;
   private static final int MAX_BURST_WRITE_COUNT = 4;
 
@@ -165,6 +166,9 @@ final class CallGenerator {
         RequestOptions.DEFAULT
             .withConfidence(context.drawElement(CONFIDENCES))
             .withQuorum(context.drawBoolean(0.02));
+    if (history.scenario.startsFinalized() && context.drawBoolean(0.15)) {
+      options = options.withFallback(Duration.ofMillis(context.drawElement(FALLBACK_MILLIS)));
+    }
     return context.drawBoolean(0.1)
         ? options.withDeadline(Duration.ofMillis(context.random().nextInt(1, 300)))
         : options;

@@ -94,7 +94,7 @@ record RecordedSession(
       RequestOptions options,
       ReadRecord.Mode mode,
       ReadResult result) {
-    history.recordRead(
+    ReadRecord read =
         new ReadRecord(
             startNanos,
             history.context.getNowNanos(),
@@ -106,7 +106,9 @@ record RecordedSession(
             history.identifyValue(result.getValueAsString()),
             result.getVersion(),
             result.getConfidence(),
-            result.getPath()));
+            result.getPath());
+    history.recordRead(
+        options.getFallbackMillis() == RequestOptions.NO_FALLBACK ? read : read.permitFallback());
     if (result.getValue() != null) {
       Arrays.fill(result.getValue(), (byte) 0);
     }

@@ -139,6 +139,7 @@ public final class RequestHandler {
     Request request = exchange.request;
     options.tokenless = false;
     options.ttlMillis = 0;
+    options.fallbackNanos = RequestOptions.NO_FALLBACK;
     request.copyOptionsTo(options);
     long clientClockNanos = request.getClientClockNanos();
     options.lostNanos = 0;
@@ -165,7 +166,7 @@ public final class RequestHandler {
       options.bulk = context.drawBoolean(BULK_PROBABILITY);
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
-    } else if (!options.tokenless && drawScan()) {
+    } else if (!options.tokenless && !options.hasFallback() && drawScan()) {
       scanKey(key, exchange.createCallback(request::replyToRead));
     } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
       reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));

@@ -75,12 +75,15 @@ final class Command {
     return this;
   }
 
-  void appendOptions() {
+  void appendOptions(boolean supportsFallback) {
     appendFlag("LOCAL", local);
     appendFlag("QUORUM", quorum);
     appendFlag("MONOTONIC", monotonic);
     appendFlag("BULK", bulk);
-    if (zeroConfidence) {
+    if (zeroConfidence && supportsFallback && !quorum && sequence % 2 == 0) {
+      // The checks allow it only what they allow at confidence 0.
+      addArguments("FALLBACK", sequence % 8);
+    } else if (zeroConfidence) {
       addArguments("CONFIDENCE", 0);
     } else if (variesConfidence) {
       addArguments("CONFIDENCE", "0.9" + sequence % 100);

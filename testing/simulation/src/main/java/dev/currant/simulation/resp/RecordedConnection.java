@@ -188,7 +188,7 @@ final class RecordedConnection {
   void addCommand(Command command, Consumer<RespValue> callback) {
     command.setConnection(this);
     history.recordSend(command);
-    command.appendOptions();
+    command.appendOptions(history.cluster.getScenario().replicas.startsFinalized());
     if (sendsClock && command.takesOptions()) {
       command.addArguments("CLOCK", MachineClock.EPOCH_NANOS + history.context.getNowNanos());
     }

@@ -118,6 +118,9 @@ public final class Scenario {
   /** The same share of the quorum reads. */
   public double quorumScanProbability;
 
+  /** The share of the reads that have {@code FALLBACK}. */
+  public double fallbackProbability;
+
   /** Whether a session repeats a write that got {@code UNKNOWN} at once, in another region. */
   public boolean rewritesUnknownWrites;
 
@@ -168,6 +171,10 @@ public final class Scenario {
     for (long[] delaysFromRegion : delayNanos) {
       Arrays.fill(delaysFromRegion, LOCAL_DELAY_NANOS);
     }
+  }
+
+  public boolean startsFinalized() {
+    return initialFeatureLevel == FeatureLevel.NEWEST;
   }
 
   /** Starts some runs at the previous feature level, and finalizes during their traffic. */

@@ -118,6 +118,7 @@ public final class ScenarioGenerator {
       generator.scenario.rewritesUnknownWrites = true;
       generator.scenario.quorumScanProbability = 0.2;
     }
+    generator.scenario.fallbackProbability = seed % 3 == 0 ? 0.3 : 0;
     generator.scenario.sendsTokenlessReads =
         !generator.hasCatalog && generator.choices.drawBoolean(TOKENLESS_READ_PROBABILITY);
     if (generator.choices.drawBoolean(BUSY_PROBABILITY)) {

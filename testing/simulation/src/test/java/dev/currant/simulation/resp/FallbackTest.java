@@ -1,0 +1,200 @@
+package dev.currant.simulation.resp;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.spi.FeatureLevel;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ServerScenario;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads in region c, which is cut off from 5 s to 12 s. */
+final class FallbackTest {
+  private static final int FAR_VOTER = 2;
+  private static final int FAR_READ_REPLICA = 5;
+  private static final long CUT_START_MILLIS = 5000;
+  private static final long CUT_END_MILLIS = 12_000;
+
+  private final ServerScenario scenario = createScenario();
+  private ScriptedServers servers;
+  private RespConnection writer;
+  private String key;
+  private long nowMillis;
+
+  @AfterEach
+  void stopServers() {
+    servers.close();
+  }
+
+  /** The second shard's nodes forward the key. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 5", "1, 5"})
+  void sessionFallsBackDuringACutOnly(int shardIndex, int nodeIndex) {
+    startServers();
+    RespConnection reader = servers.connectTo(shardIndex, nodeIndex);
+    runUntil(CUT_START_MILLIS - 100);
+    RespValue reply = sendTagged(reader, 99, "CGET", key, "FALLBACK", "90");
+    assertThat(reply.getElement(3).getText()).isIn("watermark", "quorum");
+    runUntil(CUT_START_MILLIS + 100);
+    var _ = servers.sendCommand(writer, "SET", key, "new");
+
+    for (long timeMillis : new long[] {5200, 6000, 8000}) {
+      runUntil(timeMillis);
+      reply = sendTagged(reader, 8, "CGET", key, "FALLBACK", "5", "SESSION", getToken(reply));
+      assertAnswer(reply, "old", "fallback");
+      assertThat(Double.parseDouble(reply.getElement(2).getText())).isLessThan(1);
+    }
+    RespValue page = sendTagged(reader, 8, "CMGET", "2", key, key, "QUORUM", "FALLBACK", "5");
+    assertAnswer(page.getElement(0).getElement(1), "old", "fallback");
+    assertThat(sendTagged(reader, 1100, "CGET", key).isError()).isTrue();
+
+    runUntil(CUT_END_MILLIS + 3000);
+    assertAnswer(sendTagged(reader, 99, "CGET", key, "FALLBACK", "90"), "new", "watermark");
+  }
+
+  /** Bug 509. The row arrives so late that no clock from before the cut covers it. */
+  @Test
+  void readReplicaAcceptsTheTokensOfItsRegion() {
+    startServers();
+    runUntil(CUT_START_MILLIS - 62);
+    var _ = servers.sendCommand(writer, "SET", key, "late");
+    runUntil(CUT_START_MILLIS + 2000);
+    RespConnection reader = servers.connectTo(0, FAR_READ_REPLICA);
+    RespValue reply = sendTagged(reader, 5, "CGET", key, "CONFIDENCE", "0");
+    assertAnswer(reply, "late", "estimate");
+
+    for (int nodeIndex : new int[] {FAR_READ_REPLICA, FAR_VOTER, FAR_READ_REPLICA}) {
+      RespConnection next = servers.connectTo(0, nodeIndex);
+      reply = sendTagged(next, 5, "CGET", key, "CONFIDENCE", "0", "SESSION", getToken(reply));
+      assertAnswer(reply, "late", "estimate");
+    }
+  }
+
+  /** Bug 509. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 2000})
+  void waitingReadsDoNotDelayTheirConnection(long delayMillis) {
+    startServers();
+    RespConnection reader = servers.connectTo(0, FAR_VOTER);
+    assertAnswer(sendTagged(reader, 100, "CGET", key, "CONFIDENCE", "0"), "old", "watermark");
+    runUntil(CUT_START_MILLIS + delayMillis);
+    for (int index = 0; index < 3000; index++) {
+      reader.addCommand(List.of("CGET", key), /* tagged= */ true, _ -> {});
+    }
+    reader.flushCommands();
+    runUntil(nowMillis + 200);
+
+    assertAnswer(sendTagged(reader, 5, "CGET", key, "CONFIDENCE", "0"), "old", "estimate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FAR_VOTER, FAR_READ_REPLICA})
+  void readFailsIfTheRegionLacksItsSessionOrTheKeysExpiry(int nodeIndex) {
+    startServers();
+    assertThat(sendTagged(writer, 500, "SET", key, "value", "PX", "3000")).hasToString("OK");
+    runUntil(CUT_START_MILLIS + 500);
+    RespValue write = sendTagged(writer, 500, "CSET", servers.findKey(1), "new");
+    RespConnection reader = servers.connectTo(0, nodeIndex);
+    runUntil(CUT_START_MILLIS + 3000);
+
+    assertThat(
+            sendTagged(reader, 8, "CGET", key, "FALLBACK", "5", "SESSION", getToken(write))
+                .getText())
+        .startsWith("DEADLINE")
+        .contains("token");
+    assertThat(sendTagged(reader, 8, "CGET", key, "FALLBACK", "5").getText())
+        .startsWith("DEADLINE")
+        .contains("expiry");
+  }
+
+  @Test
+  void longFallbackWaitsForTheEndOfTheCut() {
+    startServers();
+    RespConnection reader = servers.connectTo(0, FAR_VOTER);
+    runUntil(CUT_END_MILLIS - 500);
+
+    RespValue reply = sendTagged(reader, 3000, "CGET", key, "FALLBACK", "3000", "DEADLINE", "4000");
+
+    assertThat(reply.getElement(3).getText()).isIn("watermark", "quorum");
+  }
+
+  @Test
+  void otherCommandsAndInvalidTimesAreRejected() {
+    startServers();
+
+    assertThat(sendTagged(writer, 5, "CSET", key, "new", "FALLBACK", "5").getText())
+        .isEqualTo("ERR option FALLBACK applies only to CGET and CMGET");
+    assertThat(sendTagged(writer, 5, "CSCAN", "0", "FALLBACK", "5").getErrorName())
+        .isEqualTo("ERR");
+    assertThat(sendTagged(writer, 5, "CGET", key, "FALLBACK", "-1").getErrorName())
+        .isEqualTo("ERR");
+  }
+
+  @Test
+  void fallbackNeedsAFinalizedUpgrade() {
+    scenario.replicas.initialFeatureLevel = FeatureLevel.RELEASE_0_2;
+    startServers();
+
+    assertThat(sendTagged(writer, 5, "CGET", key, "FALLBACK", "5").getText())
+        .contains("finalize-upgrade");
+  }
+
+  private static ServerScenario createScenario() {
+    Scenario replicas = new Scenario(1, 3, 2);
+    replicas.setRoundTripsMillis(12, 70, 62);
+    IntStream.range(0, 3).forEach(replicas::addReadReplica);
+    ServerScenario scenario = new ServerScenario(replicas);
+    Fault cut =
+        new Fault(
+            FaultKind.PARTITION,
+            CUT_START_MILLIS * MILLISECOND,
+            (CUT_END_MILLIS - CUT_START_MILLIS) * MILLISECOND,
+            0,
+            0,
+            1 << FAR_VOTER);
+    replicas.faults.add(cut);
+    return scenario;
+  }
+
+  private void startServers() {
+    servers = new ScriptedServers(scenario);
+    runUntil(3000);
+    key = servers.findKey(0);
+    writer = servers.connectTo(0, 0);
+    assertThat(sendTagged(writer, 500, "SET", key, "old")).hasToString("OK");
+  }
+
+  /** Sends a tagged command, whose reply must arrive within {@code timeoutMillis}. */
+  private RespValue sendTagged(RespConnection connection, long timeoutMillis, String... arguments) {
+    CompletableFuture<RespValue> reply = new CompletableFuture<>();
+    connection.addCommand(List.of(arguments), /* tagged= */ true, reply::complete);
+    connection.flushCommands();
+    runUntil(nowMillis + timeoutMillis);
+    assertThat(reply).as("%s at %d ms", List.of(arguments), nowMillis).isDone();
+    return reply.resultNow();
+  }
+
+  private void runUntil(long timeMillis) {
+    nowMillis = timeMillis;
+    servers.runUntilMillis(timeMillis);
+  }
+
+  private static String getToken(RespValue reply) {
+    return reply.elements().getLast().getText();
+  }
+
+  private static void assertAnswer(RespValue reply, String value, String path) {
+    assertThat(reply.isError()).as(reply.toString()).isFalse();
+    assertThat(List.of(reply.getElement(0).getText(), reply.getElement(3).getText()))
+        .containsExactly(value, path);
+  }
+}
