@@ -66,6 +66,11 @@ groups:
         expr: increase(currant_replica_restarts_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "The replica failed and was reopened; the node's log has the cause."}
+      - alert: CurrantCredentialsInvalid
+        expr: currant_credentials_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A changed secret, user or certificate is invalid; the node would not start again."}
       - alert: CurrantCertificateExpiring
         expr: currant_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -69,6 +69,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [An independent check of the promises](promise-check.md)
 - [Client TLS and roles](client-security.md)
 - [Named users](named-users.md)
+- [Rotating secrets](rotation.md)
 - [Metrics and draining](metrics.md)
 - [Read fan-out](read-fan-out.md)
 - [`FALLBACK`](fallback-reads.md)

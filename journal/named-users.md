@@ -18,7 +18,7 @@ every command that `COMMAND` reports with keys, and fails when a command is adde
 ## The file
 
 Passwords stay in files of their own, `NAME.password`, and are not hashed in `users.conf`. Nodes already hold the default passwords and the cluster secret in plain text, so hashes
-would protect little, and one kind of file gives one rotation procedure.
+would protect little, and one kind of file gives one [rotation procedure](rotation.md).
 
 ## Leases
 

@@ -117,6 +117,14 @@ tests:
         exp_samples: [{labels: '{instance="faulty"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'currant_credentials_reload_failed{instance="healthy"}', values: 0+0x30}
+      - {series: 'currant_credentials_reload_failed{instance="faulty"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CurrantCredentialsInvalid",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="faulty"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'currant_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 2000000+0x30}
       - {series: 'currant_certificate_expiry_timestamp_seconds{instance="faulty"}', values: 1000000+0x30}
     promql_expr_test:

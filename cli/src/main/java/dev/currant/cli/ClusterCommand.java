@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
       ClusterReplaceNodeCommand.class,
       ClusterAddReadReplicaCommand.class,
       ClusterRemoveReadReplicaCommand.class,
-      ClusterSecretsCommand.class
+      ClusterSecretsCommand.class,
+      ClusterRotateCommand.class
     })
 final class ClusterCommand {
   /** The option that selects a local cluster. */

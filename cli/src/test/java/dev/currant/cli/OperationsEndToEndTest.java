@@ -148,6 +148,55 @@ class OperationsEndToEndTest {
   }
 
   @Test
+  void rotationOfAllSecretsFailsNoRequest(@TempDir Path oldFiles) throws Exception {
+    Path oldCaFile = Files.copy(cluster.directory.resolve("ca.crt"), oldFiles.resolve("ca.crt"));
+    Path oldPasswordFile =
+        Files.copy(cluster.directory.resolve("client.password"), oldFiles.resolve("password"));
+    ClientConfig config =
+        cluster
+            .createPlaintextConfig("a", "client")
+            .setPasswordFile(cluster.directory.resolve("client.password"))
+            .setCaFile(cluster.directory.resolve("ca.crt"))
+            .setConnectTimeout(TestCluster.TIMEOUT)
+            .build();
+    try (CheckedTraffic traffic = new CheckedTraffic(CurrantClient.connect(config), "rotated")) {
+      assertThat(rotateSecrets("switch", 60).errorOutput()).contains("needs the step 'add' first");
+      try (CurrantClient fixedPasswordClient = cluster.connectClient("b", "client")) {
+        rotateSecrets("add", 60).assertSuccess();
+        rotateSecrets("switch", 60).assertSuccess();
+        rotateSecrets("check", 60).assertSuccess();
+        assertThat(rotateSecrets("retire", 0).errorOutput()).contains("still use the old secret");
+        assertThat(fixedPasswordClient.get("rotated", OPTIONS)).isNotNull();
+      }
+      rotateSecrets("retire", 60).assertSuccess();
+      rotateSecrets("check", 60).assertSuccess();
+      assertThat(traffic.readCount).hasPositiveValue();
+      assertThat(traffic.readFailures).isEmpty();
+      assertThat(traffic.writeFailures).isEmpty();
+    }
+    CurrantClient.connect(config).close();
+    assertThat(cluster.runStatus("--ca-file", oldCaFile).output()).contains("TLS handshake failed");
+    assertThat(cluster.runStatus("--password-file", oldPasswordFile).output())
+        .contains("the password is wrong");
+  }
+
+  private CommandResult rotateSecrets(String step, int timeoutSeconds) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(
+                    "cluster",
+                    "rotate",
+                    step,
+                    "--timeout-s",
+                    timeoutSeconds,
+                    "--topology",
+                    cluster.directory.resolve("topology.json")),
+                Stream.of("client.password", "admin.password", "cluster.secret", "ca.key")
+                    .map(cluster.directory::resolve))
+            .toArray());
+  }
+
+  @Test
   void wrongCredentialsGetAnErrorThatNamesTheCause(@TempDir Path otherSecrets) throws IOException {
     CommandResult.runCommand("cluster", "secrets", "--output-dir", otherSecrets).assertSuccess();
     Path otherCa = otherSecrets.resolve("ca.crt");

@@ -18,7 +18,7 @@ import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.replica.SystemClock;
 import dev.currant.server.request.HandbackFence;
-import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.PeerTls;
 import io.netty.channel.Channel;
@@ -75,12 +75,11 @@ public final class Node implements AutoCloseable {
             ConnectionLimit.computeLimit(config),
             () -> handbackFence.recordAbsence(clock.getMonotonicNanos()));
     try {
-      ClusterSecret secret = credentials.clusterSecret();
+      CredentialStore credentialStore = new CredentialStore(credentials);
       tls =
-          secret == null
+          credentials.clusterSecrets().isEmpty()
               ? null
-              : new PeerTls(
-                  secret, config.getNode().id(), openWorkers("currant-tls", WORKER_QUEUE_LENGTH));
+              : openPeerTls(credentialStore, config.getNode().id());
       for (int index = 0; index < config.getIoThreadCount(); index++) {
         ioThreads.add(
             new IoThread(
@@ -94,7 +93,8 @@ public final class Node implements AutoCloseable {
       portReservation = Transport.reservePort(replicaLoop, config.getClientListenAddress());
       ExecutorService workers = openWorkers("currant-worker", WORKER_QUEUE_LENGTH);
       supervisor =
-          new ReplicaSupervisor(config, clock, replicaLoop, ioThreads, secret, tls, supportedLevel);
+          new ReplicaSupervisor(
+              config, clock, replicaLoop, ioThreads, credentialStore, tls, supportedLevel);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
       server =
@@ -108,7 +108,7 @@ public final class Node implements AutoCloseable {
                   tls,
                   new SplittableRandom()),
               membership,
-              credentials,
+              credentialStore,
               supervisor,
               handbackFence);
       listenerWorkers =
@@ -117,8 +117,17 @@ public final class Node implements AutoCloseable {
                   ? null
                   : new ListenerTls(
                       tls,
-                      credentials.clientTls(),
+                      credentialStore,
                       openWorkers("currant-client-tls", resources.maxConnectionCount)));
+      if (!credentials.fingerprints().isEmpty()) {
+        var _ =
+            openScheduler("currant-credentials")
+                .scheduleWithFixedDelay(
+                    () -> credentialStore.pollFiles(membership.getConfig()),
+                    CredentialStore.POLL_INTERVAL_MILLIS,
+                    CredentialStore.POLL_INTERVAL_MILLIS,
+                    TimeUnit.MILLISECONDS);
+      }
       InetSocketAddress metricsAddress = config.findMetricsAddress();
       if (metricsAddress != null) {
         // Closed last, so that a draining node reports that it is not ready.
@@ -236,6 +245,16 @@ public final class Node implements AutoCloseable {
 
   ReplicaSupervisor getSupervisor() {
     return supervisor;
+  }
+
+  private PeerTls openPeerTls(CredentialStore credentialStore, String nodeId) {
+    PeerTls peerTls =
+        new PeerTls(
+            credentialStore.getCredentials().clusterSecrets(),
+            nodeId,
+            openWorkers("currant-tls", WORKER_QUEUE_LENGTH));
+    credentialStore.addListener(changed -> peerTls.updateSecrets(changed.clusterSecrets()));
+    return peerTls;
   }
 
   private EventLoop openEventLoop(String threadName) {

@@ -4,6 +4,7 @@ import dev.currant.server.command.ClientRedirector;
 import dev.currant.server.command.CommandExecutor;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.command.ReconnectWait;
+import dev.currant.server.command.SessionRevalidator;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
@@ -19,7 +20,7 @@ import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaProvider;
 import dev.currant.server.request.HandbackFence;
-import dev.currant.server.security.Credentials;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.PeerTls;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class RequestServer {
   public RequestServer(
       Environment environment,
       Membership membership,
-      Credentials credentials,
+      CredentialStore credentials,
       ReplicaProvider replicas,
       HandbackFence handbackFence) {
     this.environment = environment;
@@ -100,6 +101,10 @@ public final class RequestServer {
             () -> draining,
             () -> leaving,
             () -> !listening);
+    for (IoThread thread : environment.ioThreads) {
+      SessionRevalidator revalidator = new SessionRevalidator(thread, credentials);
+      credentials.addListener(_ -> revalidator.scheduleRevalidation());
+    }
     new HandbackMonitor(services, environment.scheduler).startMonitor();
     new MoveMonitor(services, environment.moveScheduler).startMonitor();
   }

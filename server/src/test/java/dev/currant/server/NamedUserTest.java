@@ -9,6 +9,7 @@ import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.KeyPermissions;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.SecretFiles;
 import dev.currant.server.security.User;
 import java.io.IOException;
@@ -240,9 +241,8 @@ final class NamedUserTest {
 
   private User readUser(String name) {
     try {
-      return readCredentials(createSettings())
-          .clientPasswords()
-          .findUser(name, readPassword(name).getBytes(UTF_8));
+      return new Login.PasswordLogin(name, readPassword(name).getBytes(UTF_8))
+          .findUser(readCredentials(createSettings()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -101,6 +101,7 @@ final class ClientActivity {
     fields.put("multi", -1);
     fields.put("cmd", lastCommand == null ? "NULL" : lastCommand.getWireName());
     fields.put("user", session.getUser().name());
+    fields.put("secret", session.getLoginFingerprint());
     fields.put("lib-name", libraryName);
     fields.put("lib-ver", libraryVersion);
     fields.put(

@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.api.KeyPrefixFilter;
 import dev.currant.core.api.LeaseCursor;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
@@ -7,7 +8,7 @@ import dev.currant.server.io.Connection;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.StalledInput;
 import dev.currant.server.request.KeyOrder;
-import dev.currant.server.security.KeyPermissions;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.User;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +69,25 @@ final class ClientSession implements CommandHandler {
     return connection.getAuthentication().getUser();
   }
 
-  /** Ends the connection's leases, whose grants list only the changes that its user may read. */
-  void setUser(User user) {
+  void setUser(User user, @Nullable Login login) {
     if (!Objects.equals(user.keys(), getUser().keys())) {
-      KeyPermissions keys = user.keys();
-      leaseCursor.grantor = null;
-      leaseCursor.keyFilter = keys == null ? null : keys::canReadKeyWithPrefix;
+      restartLeases(user.keys() == null ? null : user.keys()::canReadKeyWithPrefix);
     }
-    connection.getAuthentication().setUser(user);
+    connection.getAuthentication().setUser(user, login);
+  }
+
+  /**
+   * Ends the connection's leases, whose grants list only the changes that the last filter accepted.
+   */
+  void restartLeases(@Nullable KeyPrefixFilter filter) {
+    leaseCursor.grantor = null;
+    leaseCursor.keyFilter = filter;
+  }
+
+  /** Returns the fingerprint of the password or secret that the connection uses. */
+  String getLoginFingerprint() {
+    Login login = connection.getAuthentication().getLogin();
+    return login == null ? "" : login.getFingerprint(executor.getCredentials());
   }
 
   @Override

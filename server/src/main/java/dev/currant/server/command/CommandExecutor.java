@@ -18,6 +18,7 @@ import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.Credentials;
 import dev.currant.server.security.User;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,7 @@ public final class CommandExecutor {
     keyCommands =
         new KeyCommands(
             arguments, writer, settings, dispatcher, blockingTasks, services.redirector());
-    connectionCommands =
-        new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
+    connectionCommands = new ConnectionCommands(arguments, writer, services.credentialStore());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());
     diagnosticCommands = new DiagnosticCommands(arguments, services, blockingTasks);
     nodeCommands = new NodeCommands(arguments, writer, services, blockingTasks);
@@ -75,7 +75,7 @@ public final class CommandExecutor {
 
   public CommandHandler createHandler(Connection connection) {
     if (services.credentials().clientPasswords() == null) {
-      connection.getAuthentication().setUser(User.UNRESTRICTED);
+      connection.getAuthentication().setUser(User.UNRESTRICTED, null);
     }
     SessionToken token = taggedToken.copyToken();
     token.clearClocks();
@@ -88,6 +88,10 @@ public final class CommandExecutor {
         new ClientActivity(services.clock(), services.metrics().slowLog),
         new ClientClock(dispatcher.createClientClockId()),
         this);
+  }
+
+  Credentials getCredentials() {
+    return services.credentials();
   }
 
   void beginInput(ClientSession session, long nowNanos) {

@@ -5,7 +5,8 @@ import dev.currant.server.metrics.PrintableText;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
-import dev.currant.server.security.ClientPasswords;
+import dev.currant.server.security.CredentialStore;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.User;
 import java.util.List;
 import java.util.Locale;
@@ -20,10 +21,10 @@ final class ConnectionCommands {
 
   private final Arguments arguments;
   private final RespWriter writer;
-  private final @Nullable ClientPasswords passwords;
+  private final CredentialStore credentials;
 
-  ConnectionCommands(Arguments arguments, RespWriter writer, @Nullable ClientPasswords passwords) {
-    this.passwords = passwords;
+  ConnectionCommands(Arguments arguments, RespWriter writer, CredentialStore credentials) {
+    this.credentials = credentials;
     this.arguments = arguments;
     this.writer = writer;
   }
@@ -77,8 +78,8 @@ final class ConnectionCommands {
     session.refusedModes.selectDefaultDatabase();
     session.name = null;
     session.connection.setResp3(false);
-    if (passwords != null) {
-      session.setUser(User.UNAUTHENTICATED);
+    if (credentials.getCredentials().clientPasswords() != null) {
+      session.setUser(User.UNAUTHENTICATED, null);
       session.connection.getAuthentication().clearUser();
     }
     session.readOnly = false;
@@ -98,15 +99,21 @@ final class ConnectionCommands {
 
   /** Writes the error reply if it returns false. */
   private boolean authenticateSession(ClientSession session, String userName, int passwordIndex) {
-    if (passwords == null) {
+    Login login;
+    if (userName.equals(Login.NodeLogin.USER_NAME)
+        && session.connection.getAuthentication().getLogin() instanceof Login.NodeLogin nodeLogin) {
+      login = new Login.NodeLogin(nodeLogin.certificateBody(), arguments.getText(passwordIndex));
+    } else if (credentials.getCredentials().clientPasswords() == null) {
       throw new CommandException("AUTH was sent, but this node has no password");
+    } else {
+      login = new Login.PasswordLogin(userName, arguments.copyBytes(passwordIndex));
     }
-    User user = passwords.findUser(userName, arguments.copyBytes(passwordIndex));
+    User user = login.findUser(credentials.getCredentials());
     if (user == null) {
       writer.writeError("WRONGPASS invalid username-password pair");
       return false;
     }
-    session.setUser(user);
+    session.setUser(user, login);
     return true;
   }
 

@@ -9,6 +9,8 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
 import dev.currant.server.metrics.CpuUsage;
+import dev.currant.server.security.CredentialStore;
+import dev.currant.server.security.Role;
 import dev.currant.server.security.User;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -41,6 +43,7 @@ public final class InfoReport {
     }
     addRedisCounters(services.resources());
     addCpuSection();
+    addSecuritySection(services.credentialStore(), user);
     getSection("Cluster").put("cluster_enabled", 1);
     getSection("Keyspace")
         .put(
@@ -132,6 +135,16 @@ public final class InfoReport {
     fields.put("rejected_connections", resources.rejectedConnectionCount.sum());
     // Keys neither expire nor are evicted.
     fields.put("evicted_keys", 0);
+  }
+
+  private void addSecuritySection(CredentialStore store, User user) {
+    Map<String, Object> fields = getSection("Security");
+    fields.put("credentials_reload_failed", store.getReloadError().isEmpty() ? 0 : 1);
+    // A fingerprint would let a reader test guesses of a password.
+    if (user.role() == Role.ADMIN) {
+      fields.put("credentials_reload_error", store.getReloadError());
+      fields.put("credentials_fingerprints", String.join(",", store.getAppliedFingerprints()));
+    }
   }
 
   private void addCpuSection() {

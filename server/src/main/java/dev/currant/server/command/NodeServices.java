@@ -14,6 +14,7 @@ import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaProvider;
 import dev.currant.server.request.HandbackFence;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.Credentials;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeServices(
     Membership membership,
-    Credentials credentials,
+    CredentialStore credentialStore,
     ReplicaProvider supervisor,
     Forwarder forwarder,
     HandbackFence handbackFence,
@@ -43,6 +44,11 @@ public record NodeServices(
     BooleanSupplier draining,
     BooleanSupplier leaving,
     BooleanSupplier warmingUp) {
+  /** Returns the current credentials, which change with their files. */
+  public Credentials credentials() {
+    return credentialStore.getCredentials();
+  }
+
   public Clock clock() {
     return resources.clock;
   }

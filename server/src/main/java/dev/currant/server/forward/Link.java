@@ -11,6 +11,7 @@ import dev.currant.server.io.Connector;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.ReplyDecoder;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.PeerTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -21,6 +22,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +109,11 @@ final class Link implements Target {
 
   private @Nullable Channel channel;
   private boolean closed;
+
+  /** The signature by which the target knows this node on the current connection. */
+  private String sentSignatureHex = "";
+
+  private boolean isHandshakeComplete;
   private long probeSentNanos;
 
   /** Whether the current connection has had a probe reply, even one that reported no service. */
@@ -295,6 +302,15 @@ final class Link implements Target {
     writer.writeBulk(linkContext.clusterId());
   }
 
+  /** Keeps the connection open once the target retires the previous cluster secret. */
+  private void renewAuthentication() {
+    if (tls != null && isHandshakeComplete && !sentSignatureHex.equals(tls.getSignatureHex())) {
+      sentSignatureHex = tls.getSignatureHex();
+      beginCommand(5, IGNORED_REPLY_ID);
+      List.of("AUTH", Login.NodeLogin.USER_NAME, sentSignatureHex).forEach(writer::writeBulk);
+    }
+  }
+
   private void beginCommand(int argumentCount, long id) {
     if (writer.getSize() == 0) {
       eventLoop.execute(this::flushCommands);
@@ -345,7 +361,11 @@ final class Link implements Target {
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
     if (tls != null) {
+      sentSignatureHex = tls.getSignatureHex();
       opened.pipeline().addLast(tls.createForwardingClient(nodeId));
+      Runnable removal =
+          tls.addSignatureListener(() -> eventLoop.execute(this::renewAuthentication));
+      var _ = opened.closeFuture().addListener(_ -> removal.run());
     }
     opened.pipeline().addLast(new ReplyDecoder(), new ReplyHandler());
     var _ = eventLoop.register(opened);
@@ -356,6 +376,7 @@ final class Link implements Target {
 
   private void handleClose() {
     channel = null;
+    isHandshakeComplete = false;
     writer.clearBytes();
     long nowNanos = linkContext.getNanos();
     boolean wasIdle = established && findNodeHealth(nowNanos) == null;
@@ -381,6 +402,8 @@ final class Link implements Target {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        isHandshakeComplete = true;
+        renewAuthentication();
         observeConnect();
       }
     }

@@ -1,8 +1,10 @@
 package dev.currant.server.io;
 
 import dev.currant.core.spi.Clock;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.Role;
 import dev.currant.server.security.User;
+import org.jspecify.annotations.Nullable;
 
 /** A connection's user, and its limits until it has one. Owned by its I/O thread. */
 public final class Authentication {
@@ -14,6 +16,9 @@ public final class Authentication {
   private long startNanos;
   private User user = User.UNAUTHENTICATED;
   private int commandCount;
+
+  /** Null before authentication, and where none is needed. */
+  private @Nullable Login login;
 
   Authentication(Clock clock) {
     this.clock = clock;
@@ -28,13 +33,18 @@ public final class Authentication {
     return user;
   }
 
-  public void setUser(User user) {
+  public @Nullable Login getLogin() {
+    return login;
+  }
+
+  public void setUser(User user, @Nullable Login login) {
     this.user = user;
+    this.login = login;
   }
 
   /** Returns to the state of a new connection. */
   public void clearUser() {
-    user = User.UNAUTHENTICATED;
+    setUser(User.UNAUTHENTICATED, null);
     startNanos = clock.getMonotonicNanos();
     commandCount = 0;
   }

@@ -155,6 +155,13 @@ public final class Connection {
     closeWhenIdle();
   }
 
+  /** Closes a connection whose password or secret is no longer accepted. */
+  public void revokeAccess() {
+    reportClose();
+    closeAfterReplies();
+    authentication.clearUser();
+  }
+
   void closeWhenIdle() {
     closingWhenIdle = true;
     flushes.scheduleFlush();

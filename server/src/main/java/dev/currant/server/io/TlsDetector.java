@@ -4,7 +4,6 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.security.ClientTls;
 import dev.currant.server.security.PeerTls;
-import dev.currant.server.security.User;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -82,15 +81,15 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
         var _ = context.close();
         return;
       } else if (clientTls == null || isPeer.getNow()) {
-        handler = tls.peerTls().createForwardingServer();
+        SslHandler peerHandler = tls.peerTls().createForwardingServer();
+        handler = peerHandler;
         var _ =
             handler
                 .handshakeFuture()
                 .addListener(
                     handshake -> {
                       if (handshake.isSuccess()) {
-                        // The handshake has verified the forwarding node's certificate.
-                        connection.getAuthentication().setUser(User.UNRESTRICTED);
+                        tls.authenticateNode(connection, peerHandler.engine().getSession());
                       } else {
                         connection.reportRefusal();
                       }

@@ -40,6 +40,11 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               "gap_seconds",
               1e3,
               "The gate's gap; negative while watermarks prove reads current."),
+          new FieldMetric(
+              "credentials_reload_failed",
+              "credentials_reload_failed",
+              1,
+              "1 while changed secrets, users or certificates are invalid, and the node uses the previous ones."),
           new FieldMetric("slots", "slots", 1, "Slots that this node's shard owns."),
           new FieldMetric(
               "moving_slots", "moving_slots", 1, "Slots that are moving from or to that shard."),

@@ -4,8 +4,10 @@ import dev.currant.core.spi.PeerTransport;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.RotatingLink;
 import dev.currant.server.security.SecureLink;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,12 +30,12 @@ final class PacketProtection {
   private static final long FINAL_OVERLAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** By member id; null for a member that is no peer. */
-  private final @Nullable SecureLink[] links;
+  private final @Nullable RotatingLink[] links;
 
   /** Their established sessions bridge the time in which only one side has the new keys. */
-  private final @Nullable SecureLink[] previousLinks;
+  private final @Nullable RotatingLink[] previousLinks;
 
-  private final ClusterSecret secret;
+  private List<ClusterSecret> secrets;
   private final long[] overlapEndNanos;
   private final int localIndex;
   private final AtomicInteger contactedPeerMask = new AtomicInteger();
@@ -47,11 +49,11 @@ final class PacketProtection {
   private long unauthenticCount;
   private long nextWarningNanos = System.nanoTime();
 
-  PacketProtection(ClusterSecret secret, NodeConfig config) {
-    this.secret = secret;
+  PacketProtection(List<ClusterSecret> secrets, NodeConfig config) {
+    this.secrets = secrets;
     int memberIdCount = config.getTopology().getMemberIdCount();
-    links = new @Nullable SecureLink[memberIdCount];
-    previousLinks = new @Nullable SecureLink[memberIdCount];
+    links = new @Nullable RotatingLink[memberIdCount];
+    previousLinks = new @Nullable RotatingLink[memberIdCount];
     overlapEndNanos = new long[memberIdCount];
     localIndex = config.getReplicaConfig().replicaIndex();
     updateMembers(config);
@@ -71,14 +73,19 @@ final class PacketProtection {
       if (!isSamePeer || !changedVoters.equals(voters)) {
         previousLinks[memberId] = isSamePeer ? links[memberId] : null;
         overlapEndNanos[memberId] = System.nanoTime() + MAX_OVERLAP_NANOS;
+        int peerIndex = memberId;
         links[memberId] =
             peer == null
                 ? null
-                : new SecureLink(
-                    deriveLinkSecret(changedVoters, config.getNode(), peer),
-                    peer.shard(),
-                    localIndex,
-                    memberId);
+                : new RotatingLink(
+                    peerIndex,
+                    secret ->
+                        new SecureLink(
+                            deriveLinkSecret(secret, changedVoters, config.getNode(), peer),
+                            peer.shard(),
+                            localIndex,
+                            peerIndex),
+                    secrets);
       }
     }
     voters = changedVoters;
@@ -86,9 +93,19 @@ final class PacketProtection {
     peerMask = peers.keySet().stream().mapToInt(memberId -> 1 << memberId).sum();
   }
 
+  void updateSecrets(List<ClusterSecret> changedSecrets) {
+    secrets = changedSecrets;
+    Stream.concat(Arrays.stream(links), Arrays.stream(previousLinks))
+        .filter(Objects::nonNull)
+        .forEach(link -> link.updateSecrets(changedSecrets));
+  }
+
   /** A read replica's identity enters the keys of its own links only. */
-  private ClusterSecret deriveLinkSecret(
-      List<Topology.Node> shardVoters, Topology.Node localNode, Topology.Node peer) {
+  private static ClusterSecret deriveLinkSecret(
+      ClusterSecret secret,
+      List<Topology.Node> shardVoters,
+      Topology.Node localNode,
+      Topology.Node peer) {
     List<String> identities =
         Stream.concat(
                 shardVoters.stream().filter(node -> node.joinedVersion() > 0),
@@ -104,25 +121,24 @@ final class PacketProtection {
   }
 
   void sendPacket(int replicaIndex, byte[] packet, int length, SecureLink.Listener listener) {
-    SecureLink link = links[replicaIndex];
+    RotatingLink link = links[replicaIndex];
     if (link == null) {
       throw new IllegalArgumentException("replicaIndex " + replicaIndex + " is not a peer");
     }
-    listener.sendDatagram(replicaIndex, sendBuffer, link.sealPacket(packet, length, sendBuffer));
-    SecureLink previous = previousLinks[replicaIndex];
+    link.sendPacket(packet, length, sendBuffer, listener);
+    RotatingLink previous = previousLinks[replicaIndex];
     if (previous != null && System.nanoTime() - overlapEndNanos[replicaIndex] > 0) {
       previousLinks[replicaIndex] = null;
     } else if (previous != null) {
-      listener.sendDatagram(
-          replicaIndex, sendBuffer, previous.sealPacket(packet, length, sendBuffer));
+      previous.sendPacket(packet, length, sendBuffer, listener);
     }
   }
 
   void receiveDatagram(
       byte[] datagram, int length, InetSocketAddress source, SecureLink.Listener listener) {
     int senderIndex = SecureLink.getSenderIndex(datagram, length);
-    SecureLink link = senderIndex >= 0 && senderIndex < links.length ? links[senderIndex] : null;
-    SecureLink previous = link == null ? null : previousLinks[senderIndex];
+    RotatingLink link = senderIndex >= 0 && senderIndex < links.length ? links[senderIndex] : null;
+    RotatingLink previous = link == null ? null : previousLinks[senderIndex];
     if (previous != null && previous.continuesSession(datagram, length)) {
       link = previous;
     }

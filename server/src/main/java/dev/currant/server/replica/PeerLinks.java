@@ -5,6 +5,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.peer.PeerNetwork;
 import dev.currant.storage.peer.PeerSockets;
@@ -49,10 +50,7 @@ final class PeerLinks {
 
   /** Binds the peer datagram port. */
   PeerLinks(
-      NodeConfig config,
-      EventLoop replicaLoop,
-      @Nullable ClusterSecret secret,
-      @Nullable PeerTls tls)
+      NodeConfig config, EventLoop replicaLoop, CredentialStore credentials, @Nullable PeerTls tls)
       throws IOException {
     this.config = config;
     this.latestConfig = config;
@@ -66,7 +64,16 @@ final class PeerLinks {
             Collections.nCopies(peerIds.size(), InetSocketAddress.createUnresolved("", 0)));
     peerAddresses.set(config.getReplicaConfig().replicaIndex(), config.getPeerListenAddress());
     this.bulkSockets = tls == null ? PeerSockets.PLAIN : tls.createBulkSockets(peerIds);
-    this.protection = secret == null ? null : new PacketProtection(secret, config);
+    List<ClusterSecret> secrets = credentials.getCredentials().clusterSecrets();
+    PacketProtection packets = secrets.isEmpty() ? null : new PacketProtection(secrets, config);
+    this.protection = packets;
+    if (packets != null) {
+      credentials.addListener(
+          changed ->
+              replicaLoop
+                  .submit(() -> packets.updateSecrets(changed.clusterSecrets()))
+                  .syncUninterruptibly());
+    }
     this.socket = new PeerSocket(replicaLoop, config.getPeerListenAddress(), protection);
   }
 

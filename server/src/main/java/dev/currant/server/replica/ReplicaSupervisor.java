@@ -7,7 +7,7 @@ import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.HybridClock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.IoThread;
-import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.FeatureLevelFile;
@@ -77,7 +77,7 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
       Clock clock,
       EventLoop eventLoop,
       List<IoThread> ioThreads,
-      @Nullable ClusterSecret secret,
+      CredentialStore credentials,
       @Nullable PeerTls tls,
       int supportedLevel)
       throws IOException {
@@ -91,7 +91,7 @@ public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
             supportedLevel,
             refusal::complete);
     this.featureLevel = new FeatureLevel(levelFile);
-    this.links = new PeerLinks(config, eventLoop, secret, tls);
+    this.links = new PeerLinks(config, eventLoop, credentials, tls);
     this.factory = new ReplicaFactory(config, clock, eventLoop, ioThreads, links);
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }

@@ -42,7 +42,15 @@ final class CertificateAuthority {
 
   private CertificateAuthority() {}
 
-  static TlsIdentity createAuthority() throws IOException, GeneralSecurityException {
+  static TlsIdentity createAuthority() throws IOException {
+    try {
+      return signAuthority();
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK does not provide ECDSA with P-256", exception);
+    }
+  }
+
+  private static TlsIdentity signAuthority() throws IOException, GeneralSecurityException {
     KeyPair keyPair = PeerKeyManager.createKeyPair();
     X500Principal name = new X500Principal("CN=Currant CA " + UUID.randomUUID());
     Instant now = Instant.now();

@@ -2,13 +2,11 @@ package dev.currant.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -19,10 +17,21 @@ public final class ClientPasswords {
   private final Map<String, User> usersByPasswordDigest = new HashMap<>();
 
   ClientPasswords(Map<User, Path> filesByUser) {
+    Map<String, Path> filesByDigest = new HashMap<>();
     filesByUser.forEach(
-        (user, file) ->
-            usersByPasswordDigest.put(
-                computeDigest(SecretFiles.readPassword(file).getBytes(UTF_8)), user));
+        (user, file) -> {
+          for (String password :
+              RotationFile.readAcceptedValues(file, SecretFiles::validatePassword)) {
+            String digest = Fingerprints.computeDigest(password.getBytes(UTF_8));
+            Path duplicate = filesByDigest.put(digest, file);
+            if (duplicate != null) {
+              throw new ConfigException(
+                  "%s and %s, or their rotation files, have the same content, so each would grant the access of both"
+                      .formatted(duplicate, file));
+            }
+            usersByPasswordDigest.put(digest, user);
+          }
+        });
   }
 
   /** Returns the password file of each user that {@code settings} define. */
@@ -52,16 +61,8 @@ public final class ClientPasswords {
    * Returns null for a wrong name or password. Only digests are compared, so the duration reveals
    * nothing of a password.
    */
-  public @Nullable User findUser(String name, byte[] password) {
-    User user = usersByPasswordDigest.get(computeDigest(password));
+  @Nullable User findUser(String name, String passwordDigest) {
+    User user = usersByPasswordDigest.get(passwordDigest);
     return user != null && user.name().equals(name) ? user : null;
-  }
-
-  private static String computeDigest(byte[] password) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(password));
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("the JDK does not provide SHA-256", exception);
-    }
   }
 }

@@ -22,14 +22,19 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's secrets.
  *
- * @param clusterSecret null if traffic among nodes is neither authenticated nor encrypted
+ * @param clusterSecrets the one to send with, and then the others to accept; empty if traffic among
+ *     nodes is neither authenticated nor encrypted
  * @param clientPasswords null if clients need no {@code AUTH}
  * @param clientTls null if clients cannot use TLS
+ * @param fingerprints of the files that these come from
  */
 public record Credentials(
-    @Nullable ClusterSecret clusterSecret,
+    List<ClusterSecret> clusterSecrets,
     @Nullable ClientPasswords clientPasswords,
-    @Nullable ClientTls clientTls) {
+    @Nullable ClientTls clientTls,
+    List<String> fingerprints) {
+  public static final Credentials NONE = new Credentials(List.of(), null, null, List.of());
+
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final String REMEDY =
       "run 'currant cluster secrets --output-dir D' once, and give every node the same files";
@@ -56,26 +61,40 @@ public record Credentials(
     requireSetting(settings, Setting.READ_ONLY_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
     requireSetting(settings, Setting.ADMIN_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
     requireSetting(settings, Setting.USERS_FILE, Setting.CLIENT_PASSWORD_FILE);
-    ClientTls tls = ClientTls.readTls(config);
-    if (secretFile == null) {
-      return new Credentials(null, null, null);
-    }
-    ClusterSecret secret = SecretFiles.readClusterSecret(secretFile);
-    Map<User, Path> passwordFiles = ClientPasswords.listPasswordFiles(settings);
-    ClientPasswords passwords = passwordFiles.isEmpty() ? null : new ClientPasswords(passwordFiles);
-    checkSecretFiles(settings, passwordFiles.values());
+    Credentials credentials = readFiles(config);
     if (!isLoopback) {
       checkExposure(settings);
     }
-    return new Credentials(
-        secret.deriveSecret("currant 1 cluster " + config.getTopology().clusterId()),
-        passwords,
-        tls);
+    return credentials;
+  }
+
+  /** Reads the files of settings that {@link #readCredentials} has accepted. */
+  static Credentials readFiles(NodeConfig config) throws IOException {
+    NodeSettings settings = config.getSettings();
+    // First, so that a concurrent change shows as a difference later.
+    List<String> fingerprints = Fingerprints.fingerprintSettings(settings);
+    ClientTls tls = ClientTls.readTls(config);
+    if (settings.isNone(Setting.CLUSTER_SECRET_FILE)) {
+      return NONE;
+    }
+    String label = "currant 1 cluster " + config.getTopology().clusterId();
+    List<ClusterSecret> secrets =
+        RotationFile.readAcceptedValues(
+                settings.getPath(Setting.CLUSTER_SECRET_FILE), SecretFiles::validateClusterSecret)
+            .stream()
+            .map(text -> ClusterSecret.parseSecret(text).deriveSecret(label))
+            .distinct()
+            .toList();
+    Map<User, Path> passwordFiles = ClientPasswords.listPasswordFiles(settings);
+    ClientPasswords passwords = passwordFiles.isEmpty() ? null : new ClientPasswords(passwordFiles);
+    checkSecretFiles(settings, passwordFiles.values());
+    return new Credentials(secrets, passwords, tls, fingerprints);
   }
 
   /** Returns a new cluster secret without a password, for nodes that share a process. */
   public static Credentials createRandomCredentials() {
-    return new Credentials(new ClusterSecret(SecretFiles.createRandomKey()), null, null);
+    return new Credentials(
+        List.of(new ClusterSecret(SecretFiles.createRandomKey())), null, null, List.of());
   }
 
   private static void requireSetting(NodeSettings settings, Setting dependent, Setting required) {

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.PublicKey;
-import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
@@ -45,15 +43,7 @@ final class PeerCertificate {
             .generateCertificate(new ByteArrayInputStream(certificate));
   }
 
-  static void verifyCertificate(ClusterSecret secret, X509Certificate certificate)
-      throws CertificateException {
-    byte[] expected = computeSignature(secret, certificate.getTBSCertificate());
-    if (!MessageDigest.isEqual(expected, certificate.getSignature())) {
-      throw new CertificateException("the peer has another cluster secret or cluster_id");
-    }
-  }
-
-  private static byte[] computeSignature(ClusterSecret secret, byte[] body) {
+  static byte[] computeSignature(ClusterSecret secret, byte[] body) {
     return secret.createMac("certificate").doFinal(body);
   }
 

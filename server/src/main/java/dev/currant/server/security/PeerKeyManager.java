@@ -8,6 +8,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.util.HexFormat;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 
@@ -18,9 +19,13 @@ final class PeerKeyManager extends X509ExtendedKeyManager {
   private final KeyPair keyPair;
   private final X509Certificate certificate;
 
-  PeerKeyManager(ClusterSecret secret) throws GeneralSecurityException {
-    keyPair = createKeyPair();
+  PeerKeyManager(ClusterSecret secret, KeyPair keyPair) throws GeneralSecurityException {
+    this.keyPair = keyPair;
     certificate = PeerCertificate.issueCertificate(secret, keyPair.getPublic());
+  }
+
+  String getSignatureHex() {
+    return HexFormat.of().formatHex(certificate.getSignature());
   }
 
   static KeyPair createKeyPair() throws GeneralSecurityException {

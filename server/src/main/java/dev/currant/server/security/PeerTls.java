@@ -9,15 +9,20 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * TLS 1.3 with mutual authentication for the TCP connections among nodes. The ALPN protocol names
@@ -25,26 +30,55 @@ import javax.net.ssl.TrustManager;
  * fails its handshake. Thread-safe.
  */
 public final class PeerTls {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTls.class);
   private static final String BULK_SERVICE = "currant-bulk/";
   private static final String FORWARD_SERVICE = "currant-forward/";
 
-  private final SSLContext context;
+  /** A new context refuses the session tickets of the last, which skip the certificates. */
+  private record State(List<ClusterSecret> secrets, SSLContext context, String signatureHex) {}
+
+  /** The same under every secret, so that a new signature applies to open connections. */
+  private final KeyPair keyPair;
+
+  private final Set<Runnable> signatureListeners = ConcurrentHashMap.newKeySet();
+
+  /** The TCP sockets of the accepted bulk connections. */
+  private final Map<Socket, Login.NodeLogin> loginsBySocket = new ConcurrentHashMap<>();
+
+  private volatile State state;
   private final String localNodeId;
   private final Executor handshakeExecutor;
 
   /** {@code handshakeExecutor} keeps public-key operations off the event loops. */
-  public PeerTls(ClusterSecret secret, String localNodeId, Executor handshakeExecutor) {
+  public PeerTls(List<ClusterSecret> secrets, String localNodeId, Executor handshakeExecutor) {
     this.localNodeId = localNodeId;
     this.handshakeExecutor = handshakeExecutor;
     try {
-      context = SSLContext.getInstance("TLSv1.3");
-      context.init(
-          new KeyManager[] {new PeerKeyManager(secret)},
-          new TrustManager[] {new PeerTrustManager(secret)},
-          null);
+      keyPair = PeerKeyManager.createKeyPair();
     } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("the JDK does not provide TLS 1.3 with P-256", exception);
+      throw new IllegalStateException("the JDK does not provide P-256", exception);
     }
+    state = createState(secrets, keyPair);
+  }
+
+  /** Signs with the first secret from now on, and closes the bulk connections of removed ones. */
+  public void updateSecrets(List<ClusterSecret> secrets) {
+    if (!secrets.equals(state.secrets)) {
+      state = createState(secrets, keyPair);
+      signatureListeners.forEach(Runnable::run);
+      closeRevokedSockets();
+    }
+  }
+
+  /** Returns the signature of this node's certificate, for {@link Login.NodeLogin}. */
+  public String getSignatureHex() {
+    return state.signatureHex;
+  }
+
+  /** Runs {@code listener} whenever the signature may have changed, until the result is run. */
+  public Runnable addSignatureListener(Runnable listener) {
+    signatureListeners.add(listener);
+    return () -> signatureListeners.remove(listener);
   }
 
   /**
@@ -79,22 +113,71 @@ public final class PeerTls {
 
       @Override
       public ServerSocket createServerSocket() throws IOException {
-        SSLServerSocket socket =
-            (SSLServerSocket) context.getServerSocketFactory().createServerSocket();
-        socket.setSSLParameters(createParameters(BULK_SERVICE + localNodeId));
-        return socket;
+        return new ServerSocket() {
+          @Override
+          public Socket accept() throws IOException {
+            return secureAcceptedSocket(super.accept());
+          }
+        };
+      }
+
+      @Override
+      public String getIdentity() {
+        return getSignatureHex();
       }
     };
   }
 
+  private Socket secureAcceptedSocket(Socket tcpSocket) throws IOException {
+    SSLSocket socket =
+        (SSLSocket)
+            state
+                .context
+                .getSocketFactory()
+                .createSocket(tcpSocket, /* consumed= */ null, /* autoClose= */ true);
+    socket.setSSLParameters(createParameters(BULK_SERVICE + localNodeId));
+    socket.addHandshakeCompletedListener(
+        event -> {
+          loginsBySocket.put(tcpSocket, Login.NodeLogin.readSession(event.getSession()));
+          closeRevokedSockets();
+        });
+    return socket;
+  }
+
+  private void closeRevokedSockets() {
+    loginsBySocket.forEach(
+        (socket, login) -> {
+          if (socket.isClosed() || login.findSecret(state.secrets) == null) {
+            loginsBySocket.remove(socket);
+            try {
+              socket.close();
+            } catch (IOException exception) {
+              LOG.debug("closing {} failed", socket, exception);
+            }
+          }
+        });
+  }
+
+  private static State createState(List<ClusterSecret> secrets, KeyPair keyPair) {
+    try {
+      PeerKeyManager keyManager = new PeerKeyManager(secrets.getFirst(), keyPair);
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(
+          new KeyManager[] {keyManager}, new TrustManager[] {new PeerTrustManager(secrets)}, null);
+      return new State(secrets, context, keyManager.getSignatureHex());
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK does not provide TLS 1.3 with P-256", exception);
+    }
+  }
+
   private Socket createClientSocket(String applicationProtocol) throws IOException {
-    SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket();
+    SSLSocket socket = (SSLSocket) state.context.getSocketFactory().createSocket();
     socket.setSSLParameters(createParameters(applicationProtocol));
     return socket;
   }
 
   private SslHandler createHandler(boolean isClient, String acceptingNodeId) {
-    SSLEngine engine = context.createSSLEngine();
+    SSLEngine engine = state.context.createSSLEngine();
     engine.setUseClientMode(isClient);
     engine.setSSLParameters(createParameters(FORWARD_SERVICE + acceptingNodeId));
     return new SslHandler(engine, handshakeExecutor);

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.ConfigText;
 import dev.currant.server.config.Setting;
+import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -27,7 +29,7 @@ public final class SecretFiles {
   public static final String CA_FILE_NAME = "ca.crt";
   public static final String USERS_FILE_NAME = "users.conf";
   private static final String READ_ONLY_PASSWORD_FILE_NAME = "read-only.password";
-  private static final String CA_KEY_FILE_NAME = "ca.key";
+  static final String CA_KEY_FILE_NAME = "ca.key";
 
   private static final int MIN_PASSWORD_BYTES = 16;
   private static final int MAX_PASSWORD_BYTES = 512;
@@ -83,13 +85,16 @@ public final class SecretFiles {
     if (Files.exists(file)) {
       return false;
     }
-    writePrivateFile(file, HexFormat.of().formatHex(createRandomKey()) + "\n");
+    writePrivateFile(file, createRandomText());
     return true;
   }
 
   /** Returns the file's only line, without surrounding white space. */
   public static String readPassword(Path file) {
-    String password = ConfigText.readText(file).strip();
+    return validatePassword(file, ConfigText.readText(file).strip());
+  }
+
+  static String validatePassword(Path file, String password) {
     int length = password.getBytes(UTF_8).length;
     if (password.lines().count() != 1
         || length < MIN_PASSWORD_BYTES
@@ -101,14 +106,32 @@ public final class SecretFiles {
     return password;
   }
 
-  static ClusterSecret readClusterSecret(Path file) {
-    String text = ConfigText.readText(file).strip();
+  static String validateClusterSecret(Path file, String text) {
     if (text.length() != 2 * ClusterSecret.KEY_BYTES
         || !text.chars().allMatch(HexFormat::isHexDigit)) {
       throw new ConfigException(
           file + " must contain 64 hexadecimal digits; 'currant cluster secrets' creates one");
     }
-    return new ClusterSecret(HexFormat.of().parseHex(text));
+    return text;
+  }
+
+  static String createRandomText() {
+    return HexFormat.of().formatHex(createRandomKey()) + "\n";
+  }
+
+  /** Replaces {@code file} atomically, with the owner, group and mode of {@code templateFile}. */
+  static void replaceFile(Path file, String text, Path templateFile) throws IOException {
+    Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+    PosixFileAttributes template = Files.readAttributes(templateFile, PosixFileAttributes.class);
+    Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryFile);
+    writePrivateFile(temporaryFile, text);
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(temporaryFile, PosixFileAttributeView.class);
+    view.setOwner(template.owner());
+    view.setGroup(template.group());
+    view.setPermissions(template.permissions());
+    DurableFiles.renameFile(temporaryFile, target);
   }
 
   static byte[] createRandomKey() {
@@ -128,17 +151,14 @@ public final class SecretFiles {
     if (Files.exists(keyFile)) {
       return List.of();
     }
-    try {
-      TlsIdentity authority = CertificateAuthority.createAuthority();
-      writePrivateFile(keyFile, authority.encodeKey());
-      Files.writeString(
-          certificateFile,
-          authority.encodeCertificate(),
-          StandardOpenOption.CREATE_NEW,
-          StandardOpenOption.SYNC);
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("the JDK does not provide ECDSA with P-256", exception);
-    }
+    TlsIdentity authority = CertificateAuthority.createAuthority();
+    writePrivateFile(keyFile, authority.encodeKey());
+    Files.writeString(
+        certificateFile,
+        authority.encodeChain(),
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.SYNC);
+
     return List.of(certificateFile, keyFile);
   }
 

@@ -47,6 +47,7 @@ public final class SecureLink {
 
   private DatagramSession outgoingSession;
   private long nextCounter;
+  private boolean hasReceivedChallenge;
 
   private @Nullable DatagramSession incomingSession;
   private ReplayWindow window = new ReplayWindow();
@@ -73,6 +74,13 @@ public final class SecureLink {
         && datagram[DatagramHeader.TYPE_OFFSET] == DATA
         && incomingSession != null
         && incomingSession.containsDatagram(datagram);
+  }
+
+  /**
+   * Returns whether the peer has shown that it has this link's keys, and will adopt its session.
+   */
+  boolean hasReceivedChallenge() {
+    return hasReceivedChallenge;
   }
 
   /** Fills {@code datagram} and returns its length, {@code length + OVERHEAD_BYTES}. */
@@ -133,6 +141,7 @@ public final class SecureLink {
     }
     outgoingSession = createOutgoingSession(DatagramHeader.getChallenge(datagram));
     nextCounter = 0;
+    hasReceivedChallenge = true;
     return Outcome.ACCEPTED;
   }
 

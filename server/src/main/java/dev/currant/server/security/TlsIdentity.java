@@ -108,8 +108,12 @@ record TlsIdentity(PrivateKey key, List<X509Certificate> chain) {
     return encodePem(new JcaPKCS8Generator(key, null));
   }
 
-  String encodeCertificate() throws IOException {
-    return encodePem(chain.getFirst());
+  String encodeChain() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (X509Certificate certificate : chain) {
+      text.append(encodePem(certificate));
+    }
+    return text.toString();
   }
 
   private boolean isKeyMatching() throws GeneralSecurityException {

@@ -18,7 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PacketProtectionTest {
-  private static final ClusterSecret SECRET = Credentials.createRandomCredentials().clusterSecret();
+  private static final ClusterSecret SECRET = createSecret();
   private static final Topology ORIGINAL =
       new Topology(
           "test",
@@ -97,6 +97,33 @@ class PacketProtectionTest {
     assertThat(countDeliveries(new Endpoint("b4", addedAgain), a)).isPositive();
   }
 
+  @Test
+  void rotationLosesNoPacketAndShutsOutTheRetiredSecret() {
+    ClusterSecret newSecret = createSecret();
+    countDeliveries(a, b);
+    countDeliveries(b, a);
+    for (List<ClusterSecret> secrets :
+        List.of(List.of(SECRET, newSecret), List.of(newSecret, SECRET), List.of(newSecret))) {
+      for (Endpoint endpoint : List.of(a, b)) {
+        endpoint.protection.updateSecrets(secrets);
+        assertThat(List.of(countDeliveries(a, b), countDeliveries(b, a))).containsOnly(3);
+      }
+    }
+    assertThat(List.of(countDeliveries(oldC, a), countDeliveries(a, oldC))).containsOnly(0);
+  }
+
+  @Test
+  void peerWithoutTheNewSecretGetsPacketsUnderTheOldOne() {
+    a.protection.updateSecrets(List.of(createSecret(), SECRET));
+    countDeliveries(a, b);
+    countDeliveries(b, a);
+    assertThat(List.of(countDeliveries(a, b), countDeliveries(b, a))).containsOnly(3);
+  }
+
+  private static ClusterSecret createSecret() {
+    return Credentials.createRandomCredentials().clusterSecrets().getFirst();
+  }
+
   /** Sends three packets, and returns how many of them arrive. */
   private static int countDeliveries(Endpoint sender, Endpoint receiver) {
     sender.counterpart = receiver;
@@ -136,7 +163,7 @@ class PacketProtectionTest {
 
     Endpoint(String nodeId, Topology topology) {
       NodeConfig config = createConfig(nodeId, topology);
-      protection = new PacketProtection(SECRET, config);
+      protection = new PacketProtection(List.of(SECRET), config);
       replicaIndex = config.getReplicaConfig().replicaIndex();
     }
 

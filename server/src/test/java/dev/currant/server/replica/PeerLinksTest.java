@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.server.TestCluster;
 import dev.currant.server.io.Transport;
+import dev.currant.server.security.CredentialStore;
+import dev.currant.server.security.Credentials;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,7 +36,9 @@ final class PeerLinksTest {
   void removedShardHasAnEmptyNetwork(@TempDir Path directory) throws IOException {
     EventLoop eventLoop = Transport.createEventLoop("test");
     try (TestCluster cluster = new TestCluster(directory, List.of("a"), 1, Map.of())) {
-      PeerLinks links = new PeerLinks(cluster.createConfig("a0"), eventLoop, null, null);
+      PeerLinks links =
+          new PeerLinks(
+              cluster.createConfig("a0"), eventLoop, new CredentialStore(Credentials.NONE), null);
 
       assertThat(links.createShardNetwork(1).addresses()).isEmpty();
       links.socket.close();

@@ -1,6 +1,7 @@
 package dev.currant.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.storage.peer.PeerSockets;
 import java.io.IOException;
@@ -39,21 +40,66 @@ final class PeerTlsTest {
 
   @Test
   void clientNeedsACertificateOfTheSameSecret() throws Exception {
-    assertThat(isDeliveredToB0(createClient(new PeerKeyManager(secret)))).isTrue();
-    assertThat(isDeliveredToB0(createClient(new PeerKeyManager(otherSecret)))).isFalse();
+    assertThat(
+            isDeliveredToB0(
+                createClient(new PeerKeyManager(secret, PeerKeyManager.createKeyPair()))))
+        .isTrue();
+    assertThat(
+            isDeliveredToB0(
+                createClient(new PeerKeyManager(otherSecret, PeerKeyManager.createKeyPair()))))
+        .isFalse();
     assertThat(isDeliveredToB0(createClient())).isFalse();
     assertThat(isDeliveredToB0(new Socket())).isFalse();
+  }
+
+  @Test
+  void retiredSecretLosesItsConnectionAndItsSessionTicket() throws Exception {
+    PeerTls serverTls = new PeerTls(List.of(secret, otherSecret), "b0", Runnable::run);
+    PeerSockets clientSockets = createSockets(secret, "a0");
+    try (ServerSocket server = serverTls.createBulkSockets(List.of()).createServerSocket()) {
+      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      FutureTask<Integer> firstRead = startEchoClient(clientSockets.createSocket(1), server);
+      try (Socket accepted = server.accept()) {
+        accepted.setSoTimeout(TIMEOUT_MILLIS);
+        accepted.getOutputStream().write(REQUEST_BYTE);
+        assertThat(accepted.getInputStream().read()).isEqualTo(REQUEST_BYTE);
+        serverTls.updateSecrets(List.of(otherSecret));
+        assertThat(firstRead.get()).isEqualTo(-1);
+      }
+      var _ = startEchoClient(clientSockets.createSocket(1), server);
+      try (Socket accepted = server.accept()) {
+        assertThatThrownBy(() -> accepted.getOutputStream().write(REQUEST_BYTE))
+            .isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  /** Echoes one byte, and then reads another. */
+  private static FutureTask<Integer> startEchoClient(Socket client, ServerSocket server)
+      throws IOException {
+    client.connect(server.getLocalSocketAddress());
+    FutureTask<Integer> task =
+        new FutureTask<>(
+            () -> {
+              try (client) {
+                client.setSoTimeout(TIMEOUT_MILLIS);
+                client.getOutputStream().write(client.getInputStream().read());
+                return client.getInputStream().read();
+              }
+            });
+    Thread.ofPlatform().start(task);
+    return task;
   }
 
   /** Returns a client that trusts the server, so that only the server's check can refuse it. */
   private Socket createClient(KeyManager... keyManagers) throws Exception {
     SSLContext context = SSLContext.getInstance("TLSv1.3");
-    context.init(keyManagers, new TrustManager[] {new PeerTrustManager(secret)}, null);
+    context.init(keyManagers, new TrustManager[] {new PeerTrustManager(List.of(secret))}, null);
     return context.getSocketFactory().createSocket();
   }
 
   private static PeerSockets createSockets(ClusterSecret nodeSecret, String nodeId) {
-    return new PeerTls(nodeSecret, nodeId, Runnable::run)
+    return new PeerTls(List.of(nodeSecret), nodeId, Runnable::run)
         .createBulkSockets(List.of("a0", "b0", "c0"));
   }
 

@@ -30,7 +30,7 @@ final class SecurityBenchmark implements SecureLink.Listener {
     for (int round = 0; round < 4; round++) {
       SecurityBenchmark benchmark = new SecurityBenchmark();
       benchmark.timeDatagrams();
-      PeerTls tls = new PeerTls(benchmark.secret, "a0", Runnable::run);
+      PeerTls tls = new PeerTls(List.of(benchmark.secret), "a0", Runnable::run);
       timeTransfer("plain", PeerSockets.PLAIN);
       timeTransfer("TLS", tls.createBulkSockets(List.of("a0")));
     }

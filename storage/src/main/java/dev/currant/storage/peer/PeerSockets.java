@@ -7,8 +7,8 @@ import javax.net.ServerSocketFactory;
 import javax.net.SocketFactory;
 
 /**
- * Creates the sockets of bulk transfers. For TLS, return an {@code SSLSocket} and an {@code
- * SSLServerSocket}; the handshake then runs within the usual timeouts.
+ * Creates the sockets of bulk transfers. For TLS, return and accept {@code SSLSocket}s; the
+ * handshake then runs within the usual timeouts.
  */
 public interface PeerSockets {
   PeerSockets PLAIN =
@@ -29,4 +29,9 @@ public interface PeerSockets {
 
   /** Returns an unbound server socket. */
   ServerSocket createServerSocket() throws IOException;
+
+  /** Changes when new sockets authenticate differently. Peers will then close the earlier ones. */
+  default String getIdentity() {
+    return "";
+  }
 }

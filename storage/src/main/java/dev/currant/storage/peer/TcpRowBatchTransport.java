@@ -36,6 +36,7 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
   private record Transfer(long stagingId, RowBatch rows, long queuedNanos, long startOffset) {}
 
   private final StorageThreads threads;
+  private final PeerSockets sockets;
   private final OpenConnections connections;
 
   /** Guarded by this. */
@@ -43,6 +44,7 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
 
   TcpRowBatchTransport(PeerNetwork network, StorageThreads threads) {
     this.threads = threads;
+    this.sockets = network.sockets();
     this.connections = new OpenConnections(network);
     threads.startThread("batch-timeouts", this::runTimeoutLoop);
   }
@@ -87,6 +89,7 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
   private final class Sender {
     private final int replicaIndex;
     private @Nullable FrameConnection connection;
+    private String connectionIdentity = "";
     private ByteBuffer frame = FrameConnection.allocateFrame(0);
 
     Sender(int replicaIndex) {
@@ -106,7 +109,10 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
     private void sendTransfer(Transfer transfer) throws IOException {
       while (!threads.isStopping() && System.nanoTime() - transfer.queuedNanos < MAX_QUEUE_NANOS) {
         try {
-          if (connection == null) {
+          if (connection == null || !connectionIdentity.equals(sockets.getIdentity())) {
+            // The timeout closes an earlier connection, once its batches have arrived.
+            connection = null;
+            connectionIdentity = sockets.getIdentity();
             connection = connections.connectToPeer(replicaIndex);
           }
           frame = FrameConnection.reuseFrame(frame, Long.BYTES + transfer.rows.getEncodedBytes());

@@ -15,6 +15,7 @@ import dev.currant.server.membership.Membership;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaProvider;
 import dev.currant.server.request.HandbackFence;
+import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.Credentials;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.runtime.Durations;
@@ -89,7 +90,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
                 /* tls= */ null,
                 threads.context.random().split()),
             membership,
-            new Credentials(null, null, null),
+            new CredentialStore(Credentials.NONE),
             this,
             handbackFence);
     membership.addListener(

@@ -1,0 +1,2 @@
+/** Replaces the secrets of a running cluster. See docs/rotation.md. */
+package dev.currant.cluster.rotation;
