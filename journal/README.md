@@ -24,6 +24,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The estimator](estimator.md)
 - [The error budget](error-budget.md)
 - [Confidences behind long gaps](long-gap-confidence.md)
+- [Shares of the error budget at any number of shards](budget-shares.md)
 - [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
 - [The near cache](near-cache.md)

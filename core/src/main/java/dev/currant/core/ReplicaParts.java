@@ -77,7 +77,7 @@ final class ReplicaParts {
     local = new LocalReplica(config, environment, recovered, moves);
     peers = new PeerSet(local);
     table = new EntryTable(config.replicaCount(), config.writeQuorum());
-    estimator = new Estimator(config);
+    estimator = new Estimator(config, moves.shardIndex());
     heldKeys = new HeldKeys(local, peers);
     gate = new Gate(local, peers, table, estimator, heldKeys);
     pauseRecovery = new PauseRecovery(local, peers, gate);

@@ -33,7 +33,7 @@ public class EstimatorBenchmark {
   private static final long REBUILD_INTERVAL_NANOS = 20_000_000;
   private static final double CONFIDENCE = 0.999;
 
-  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF));
+  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF), 0);
   private final ReadEvidence evidence = estimator.createEvidence(() -> this.nowNanos / 5_000);
   private final RowScorer scorer = new RowScorer();
   private final Row[] rows = new Row[ROW_COUNT];

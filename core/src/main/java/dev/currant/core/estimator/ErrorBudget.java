@@ -23,6 +23,7 @@ public final class ErrorBudget {
 
   private static final long MIN_MEAN_READ_COUNT = 4_096;
 
+  private final BudgetShares shares;
   private volatile int answeringNodeCount;
   private final AtomicInteger unverifiedCount = new AtomicInteger();
   private final StaleCounter overallCounter = new StaleCounter(false);
@@ -35,7 +36,8 @@ public final class ErrorBudget {
   private long meanStartAnswerCount;
   private long meanStartErrorRateSum;
 
-  public ErrorBudget(ReplicaConfig config) {
+  public ErrorBudget(ReplicaConfig config, int shardIndex) {
+    this.shares = new BudgetShares(shardIndex, config.replicaIndex(), config.replicaCount());
     this.answeringNodeCount = config.answeringNodeCount();
   }
 
@@ -135,9 +137,9 @@ public final class ErrorBudget {
   }
 
   private long computeLimit(double confidence) {
-    return Math.min(computeErrorRate(confidence), meanErrorRate)
-        * WINDOW_READ_COUNT
-        / (ERROR_RATE_SCALE * answeringNodeCount);
+    long errorRate = Math.min(computeErrorRate(confidence), meanErrorRate);
+    return shares.computeShare(
+        errorRate * WINDOW_READ_COUNT / ERROR_RATE_SCALE, answeringNodeCount);
   }
 
   /** Averages over this node's part of a window. */

@@ -67,9 +67,9 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private double replaysPerNano;
   private float[] riskTable = model.getRiskTable();
 
-  public Estimator(ReplicaConfig config) {
+  public Estimator(ReplicaConfig config, int shardIndex) {
     this.replicaIndex = config.replicaIndex();
-    this.errorBudget = new ErrorBudget(config);
+    this.errorBudget = new ErrorBudget(config, shardIndex);
     this.schedule = config.ackHold() == AckHold.ALWAYS ? STRICT_SCHEDULE : STATISTICAL_SCHEDULE;
     this.calibration = new Calibration(schedule.memorySeconds());
     this.gapLimit = new GapLimit(config);

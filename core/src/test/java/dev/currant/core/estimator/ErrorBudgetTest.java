@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The budget of one of three nodes. */
+/** The budget of the last of three nodes, which gets no part of a remainder. */
 class ErrorBudgetTest {
   private static final double CONFIDENCE = 0.999;
   private static final int SHARE = 33;
@@ -23,7 +23,7 @@ class ErrorBudgetTest {
   private ErrorBudget budget = createBudget(AckHold.ALWAYS);
 
   private static ErrorBudget createBudget(AckHold ackHold) {
-    ErrorBudget budget = new ErrorBudget(ReplicaConfig.createDefault(0, ackHold));
+    ErrorBudget budget = new ErrorBudget(ReplicaConfig.createDefault(2, ackHold), 0);
     budget.markFirstBoot();
     return budget;
   }
@@ -103,7 +103,7 @@ class ErrorBudgetTest {
 
   @Test
   void assumesThatThePreviousProcessSpentTheShare() {
-    budget = new ErrorBudget(ReplicaConfig.createDefault(0, AckHold.ALWAYS));
+    budget = new ErrorBudget(ReplicaConfig.createDefault(2, AckHold.ALWAYS), 0);
     answerReads(CONFIDENCE, RETENTION_READ_COUNT - 1_000);
     assertThat(budget.hasCapacity(CONFIDENCE)).isFalse();
     assertThat(budget.isExhausted()).isFalse();

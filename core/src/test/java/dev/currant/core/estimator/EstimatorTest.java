@@ -18,7 +18,7 @@ class EstimatorTest {
   private static final long STEP = 20 * MILLISECOND;
   private static final long REMOTE_COORDINATOR = 1;
 
-  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF));
+  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF), 0);
   private final ReadEvidence evidence = estimator.createEvidence(this::getReadCount);
   private long readCount;
   private long roundTripNanos = 2 * GAP;

@@ -25,7 +25,7 @@ class GateCheckTest {
   private final PeerSet peers = new PeerSet(local);
   private final EntryTable table = new EntryTable(3, 2);
   private final Gate gate =
-      new Gate(local, peers, table, new Estimator(local.config), new HeldKeys(local, peers));
+      new Gate(local, peers, table, new Estimator(local.config, 0), new HeldKeys(local, peers));
 
   @Test
   void passesSessionUpToTheStreamClockInSlotWithoutPendingEntries() {

@@ -16,7 +16,7 @@ final class ReplayedRows implements Forecaster.RowSource {
   static final long START_CLOCK = 1_800_000_000_000_000_000L;
 
   private final RowStore.HistoryUpdater historyUpdater =
-      new Estimator(ReplicaConfig.createDefault(0, AckHold.ALWAYS));
+      new Estimator(ReplicaConfig.createDefault(0, AckHold.ALWAYS), 0);
   private final long[][] writeTimes;
   private final int[] appliedCounts;
   private final long[] histories;

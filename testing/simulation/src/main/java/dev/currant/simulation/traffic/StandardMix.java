@@ -34,7 +34,7 @@ final class StandardMix implements Catalog {
     this.writeKeys = new ZipfDistribution(keyCount, 0.6);
     this.keyCount = keyCount;
     this.seed = new SplittableRandom(seed).nextLong();
-    this.historyEncoder = new Estimator(firstReplicaConfig);
+    this.historyEncoder = new Estimator(firstReplicaConfig, 0);
   }
 
   double getWritesPerSecond(int keyIndex) {
