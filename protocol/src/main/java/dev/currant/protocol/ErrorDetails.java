@@ -51,6 +51,9 @@ public final class ErrorDetails {
   /** Follows {@code UNAVAILABLE} from a read replica whose row is overdue. */
   public static final String EXPIRY_NEEDS_VOTER = "only a voter can expire the key";
 
+  /** Follows {@code DEADLINE} for a read of an overdue row. */
+  public static final String EXPIRY_UNCONFIRMED = "the key's expiry was not confirmed in time";
+
   /** Follows {@code UNAVAILABLE} from a read replica whose streams lag. */
   public static final String SESSION_NEEDS_VOTER =
       "the streams lag, and only the region's voter can keep the session";

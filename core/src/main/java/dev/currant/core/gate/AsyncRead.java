@@ -356,8 +356,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   }
 
   private void failExpiryWait(ErrorCode code, String message) {
-    onFailure(
-        code, code == ErrorCode.DEADLINE ? "the key's expiry was not confirmed in time" : message);
+    onFailure(code, code == ErrorCode.DEADLINE ? ErrorDetails.EXPIRY_UNCONFIRMED : message);
   }
 
   private void selectVersion(VersionSelector selector, Runnable onSelected) {

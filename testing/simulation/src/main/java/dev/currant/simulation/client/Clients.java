@@ -184,6 +184,7 @@ public final class Clients {
             && !isBackfillAfterPurge(call)
             && !mayFollowSequencerChange(call)
             && !precedesFinalization(call)
+            && !awaitedRewriteInMove(call)
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
       availabilityCheck.countSuccess(computeShardMask(call), call.nodeIndex, call.sentNanos);
@@ -196,9 +197,12 @@ public final class Clients {
     context.events().scheduleAfter(delayNanos, () -> finishCall(call));
   }
 
-  /** Between distant regions, the round trips of an update can exceed the default timeout. */
+  /**
+   * Between distant regions, the round trips of an update can exceed the default timeout. A read of
+   * an overdue row waits for one, its rewrite.
+   */
   private boolean hasCountedTimeout(Call call) {
-    if (call.condition == null) {
+    if (call.condition == null && !(hasExpiringKey(call) && call.errorCode == ErrorCode.DEADLINE)) {
       return call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS;
     }
     long longestDelayNanos =
@@ -221,6 +225,12 @@ public final class Clients {
         && hasUpdatedKey(call)
         && context.getNowNanos() - call.sentNanos < call.timeoutNanos
         && !availabilityCheck.wereAllVotersHealthy(call.sentNanos);
+  }
+
+  /** The open journal/bug-970-overdue-row-waits-for-a-handoff.md. */
+  private boolean awaitedRewriteInMove(Call call) {
+    return call.errorMessage.equals(ErrorDetails.EXPIRY_UNCONFIRMED)
+        && shard.getCluster().isMoving(call.keyIndex);
   }
 
   boolean precedesFinalization(Call call) {
