@@ -23,7 +23,7 @@ public final class DelayEstimator {
     meanNanos += (boundedNanos - meanNanos) / SMOOTHING_DIVISOR;
   }
 
-  long getMeanNanos() {
+  public long getMeanNanos() {
     return meanNanos;
   }
 

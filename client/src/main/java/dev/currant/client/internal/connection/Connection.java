@@ -39,6 +39,12 @@ public final class Connection {
     /** Handles the reply to a probe that was queued at {@code queuedNanos}. */
     void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos);
 
+    /**
+     * Reports a send of requests, after which a busy connection holds them until {@code
+     * holdEndNanos}.
+     */
+    void reportSend(long holdEndNanos, long nowNanos);
+
     void reportTopologyVersion(long version);
 
     /** Reports how long a sustained overload has delayed the oldest unsent request, or 0. */
@@ -91,7 +97,7 @@ public final class Connection {
     this.listener = listener;
     this.leases = leases;
     this.refresher = refresher;
-    this.coalescer = new SendCoalescer(refresher.getTopology().shards.size());
+    this.coalescer = new SendCoalescer(refresher.getTopology().shards.size(), loop.networkDelay);
     this.clock = loop.clock;
     this.openedNanos = clock.getNanos();
     this.inFlight = new InFlightTable(settings.maxInFlightRequests());
@@ -184,6 +190,7 @@ public final class Connection {
       detector.recordRequestSent(nowNanos);
       coalescer.recordSend(
           detector.getShortestRoundTripNanos(), detector.delay.getStandingNanos(), nowNanos);
+      listener.reportSend(coalescer.getNextSendNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);
     listener.reportBacklog(
@@ -291,6 +298,8 @@ public final class Connection {
       }
       detector.recordProbeReply(nowNanos, readProbeReply(reader, error, nowNanos));
       sender.window.recordProbeReply(detector.getShortestRoundTripNanos());
+      coalescer.recordProbeReply(
+          detector.getShortestRoundTripNanos(), detector.delay.getMeanNanos());
       return;
     }
     if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {

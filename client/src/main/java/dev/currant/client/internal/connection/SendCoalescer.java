@@ -4,11 +4,12 @@ import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 import static dev.currant.protocol.routing.Times.NEVER;
 
 /**
- * Limits a busy connection to one send per interval of 2 to 4 round trips, and at most 2.1 to 4.2
- * ms by the number of shards. Where the network costs the hosts more per packet than a node spends
- * per read, its round trip is long too. Intervals are aligned, so all connections send in one
- * burst: that costs the host less, and a batch waits once rather than for its latest connection. It
- * does no I/O and is handed the time. Owned by one I/O thread. See journal/scale.md.
+ * Limits a busy connection to one send per interval of 2 to 4 times the lesser of its round trip
+ * and the {@link NetworkDelay}, and at most 2.1 to 4.2 ms by the number of shards. Where the
+ * network costs the hosts more per packet than a node spends per read, both are long. Intervals are
+ * aligned, so all connections send in one burst: that costs the host less, and a batch waits once
+ * rather than for its latest connection. It does no I/O and is handed the time. Owned by one I/O
+ * thread. See journal/scale.md and journal/client-delays.md.
  */
 public final class SendCoalescer {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
@@ -20,8 +21,10 @@ public final class SendCoalescer {
   /** On a distant link, fewer packets mean fewer losses, each of which stalls the connection. */
   static final long DISTANT_INTERVAL_NANOS = 1 << 20;
 
-  /** With more shards, the longest interval grows by half. See journal/tail-latency.md. */
+  /** With more shards, a delay that persists at the longest interval lengthens it by half. */
   static final int MAX_SMALL_SHARD_COUNT = 4;
+
+  static final long MIN_PERSISTENT_DELAY_NANOS = MAX_INTERVAL_NANOS * 3 / 4;
 
   /** With more shards, the client's own host is the limit, and the interval doubles. */
   static final int MAX_SHORT_INTERVAL_SHARD_COUNT = 16;
@@ -35,10 +38,12 @@ public final class SendCoalescer {
 
   private final boolean hasManyShards;
   private final long longestIntervalNanos;
+  private final NetworkDelay networkDelay;
   private long nextSendNanos;
   private boolean holding;
 
-  SendCoalescer(int shardCount) {
+  SendCoalescer(int shardCount, NetworkDelay networkDelay) {
+    this.networkDelay = networkDelay;
     hasManyShards = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT;
     longestIntervalNanos =
         shardCount > MAX_SMALL_SHARD_COUNT && !hasManyShards
@@ -56,6 +61,16 @@ public final class SendCoalescer {
     return holding ? nextSendNanos : NEVER;
   }
 
+  long getNextSendNanos() {
+    return nextSendNanos;
+  }
+
+  void recordProbeReply(long shortestRoundTripNanos, long meanDelayNanos) {
+    if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
+      networkDelay.recordConnectionMean(meanDelayNanos);
+    }
+  }
+
   /**
    * With many shards, a standing queue lengthens the interval up to 34 ms, on a distant link too: a
    * small node with many clients runs out of CPU from packets long before it does from reads. With
@@ -64,11 +79,13 @@ public final class SendCoalescer {
   void recordSend(long shortestRoundTripNanos, long standingDelayNanos, long nowNanos) {
     long intervalNanos = DISTANT_INTERVAL_NANOS;
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
+      long costNanos = Math.min(shortestRoundTripNanos, networkDelay.getMeanNanos());
       intervalNanos =
-          Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
+          Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * costNanos | 1))
               * (hasManyShards ? 2 : 1);
     }
-    if (intervalNanos == MAX_INTERVAL_NANOS) {
+    if (intervalNanos == MAX_INTERVAL_NANOS
+        && networkDelay.getMeanNanos() >= MIN_PERSISTENT_DELAY_NANOS) {
       intervalNanos = longestIntervalNanos;
     }
     long unalignedIntervalNanos =

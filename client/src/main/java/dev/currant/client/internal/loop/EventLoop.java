@@ -2,6 +2,7 @@ package dev.currant.client.internal.loop;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.client.internal.connection.NetworkDelay;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.IoThread;
 import dev.currant.client.internal.request.Request;
@@ -40,6 +41,7 @@ public final class EventLoop implements IoThread.Task {
   public final ClientClock clock;
   public final TimerWheel timers;
   public final RequestEncoder encoder = new RequestEncoder();
+  public final NetworkDelay networkDelay = new NetworkDelay();
 
   private final int maxRequestCount;
   private final List<Shard> shards = new ArrayList<>();
@@ -48,7 +50,18 @@ public final class EventLoop implements IoThread.Task {
   private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
   private final UsageCounter usage;
 
-  private final IterationPacer pacer;
+  /** Counts finished requests. At one per coalescing interval, they share packets. */
+  private final RateThreshold requestRate;
+
+  /** Counts reasons to wake. At one per coalescing interval, polling costs less. */
+  private final RateThreshold eventRate;
+
+  private final long intervalNanos;
+  private long iterationStartNanos;
+  private boolean hasSent;
+
+  /** A selector waits whole milliseconds, so the first submission from this time on wakes it. */
+  private volatile long nextTimerNanos;
 
   private volatile boolean stopping;
 
@@ -57,7 +70,9 @@ public final class EventLoop implements IoThread.Task {
     this.clock = clock;
     this.maxRequestCount = settings.maxInFlightRequests();
     this.timers = new TimerWheel(clock.getNanos());
-    this.pacer = new IterationPacer(settings.coalescingInterval().toNanos(), clock.getNanos());
+    this.intervalNanos = settings.coalescingInterval().toNanos();
+    this.requestRate = new RateThreshold(intervalNanos, clock.getNanos());
+    this.eventRate = new RateThreshold(intervalNanos, clock.getNanos());
     this.usage = new UsageCounter(maxRequestCount);
   }
 
@@ -74,7 +89,8 @@ public final class EventLoop implements IoThread.Task {
   }
 
   /** Takes {@code request}, or fails it, with {@code shardRefusal} if that is not null. */
-  public void submitRequest(Request request, @Nullable CurrantException shardRefusal) {
+  public void submitRequest(
+      Request request, SubmissionHold hold, @Nullable CurrantException shardRefusal) {
     if (stopping) {
       request.completeCall(createClosedError(request));
       return;
@@ -89,7 +105,8 @@ public final class EventLoop implements IoThread.Task {
     } while (!newestSubmission.compareAndSet(request.nextRequest, request));
     if (stopping) {
       failSubmissions();
-    } else {
+    } else if (clock.getNanos() >= Math.min(hold.endNanos, nextTimerNanos)) {
+      // The clock is read after the push, so the iteration at the hold's end takes the request.
       thread.wakeThread();
     }
   }
@@ -106,7 +123,28 @@ public final class EventLoop implements IoThread.Task {
 
   @Override
   public boolean isPacing() {
-    return pacer.isPacing();
+    return isBusy() && eventRate.isReached();
+  }
+
+  /** Returns whether requests should wait to share a packet. */
+  public boolean isBusy() {
+    return requestRate.isReached();
+  }
+
+  public void recordSocketEvent() {
+    eventRate.recordEvent();
+  }
+
+  public void recordSend() {
+    hasSent = true;
+  }
+
+  /** Records that the shard of {@code hold} sends next at {@code holdEndNanos}, if this is busy. */
+  public void holdSubmissions(SubmissionHold hold, long holdEndNanos) {
+    if (isBusy() && !isPacing()) {
+      timers.scheduleTimer(hold, holdEndNanos);
+      hold.endNanos = holdEndNanos;
+    }
   }
 
   public void scheduleFlush(Sender sender) {
@@ -116,8 +154,9 @@ public final class EventLoop implements IoThread.Task {
   /** Releases the request's share of the bounds and completes its call. */
   public void completeRequest(Request request, @Nullable CurrantException error) {
     usage.releaseRequest(request.payloadBytes);
+    // A wait for other requests would only slow a thread that blocks on each of its own.
     if (!request.getFuture().isAwaited()) {
-      pacer.recordRequest();
+      requestRate.recordEvent();
     }
     if (stopping && request.abandoned) {
       // The timers end with this thread, but a node can stamp the write until its expiry.
@@ -130,22 +169,27 @@ public final class EventLoop implements IoThread.Task {
 
   @Override
   public long getNextIterationNanos() {
-    if (pacer.isPacing()) {
-      return pacer.getNextIterationNanos();
+    if (isPacing()) {
+      return iterationStartNanos + intervalNanos;
     }
-    return newestSubmission.get() == null && addedShards.isEmpty()
-        ? timers.getNextExpiryNanos()
-        : 0;
+    nextTimerNanos = timers.getNextExpiryNanos();
+    return newestSubmission.get() == null && addedShards.isEmpty() ? nextTimerNanos : 0;
   }
 
   @Override
   public void runIteration() {
     long nowNanos = clock.getNanos();
     timers.expireTimers(nowNanos);
-    pacer.recordIteration(nowNanos);
+    iterationStartNanos = nowNanos;
+    requestRate.updateRate(nowNanos);
+    eventRate.updateRate(nowNanos);
     startSubmissions(nowNanos);
     while (!sendersToFlush.isEmpty()) {
       sendersToFlush.remove().flushCommands();
+    }
+    if (hasSent) {
+      hasSent = false;
+      eventRate.recordEvent();
     }
   }
 

@@ -23,7 +23,7 @@ public final class CallFuture<T> extends CompletableFuture<T> {
   /** With an executor: the action by which a blocked thread completes this future. */
   private final @Nullable CompletableFuture<Runnable> waiterAction;
 
-  /** Only a hint for {@code IterationPacer}, so it needs no synchronization. */
+  /** Only a hint for {@code EventLoop}, so it needs no synchronization. */
   private boolean awaited;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.

@@ -47,6 +47,8 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     /** Connects to the read replicas of the latest topology, and leaves the others. */
     void followTopology();
 
+    void recordSend(Node node, long holdEndNanos, long nowNanos);
+
     void updateBacklog(Node node, long delayNanos);
 
     /** Is called once per node, when its first connection attempt has succeeded or failed. */
@@ -209,6 +211,11 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   }
 
   @Override
+  public void reportSend(long holdEndNanos, long nowNanos) {
+    owner.recordSend(this, holdEndNanos, nowNanos);
+  }
+
+  @Override
   public void reportBacklog(long delayNanos) {
     owner.updateBacklog(this, delayNanos);
   }
@@ -234,13 +241,14 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     runOperation(
         current -> {
           if (current.isEstablished()) {
-            current.flushRequests(loop.isPacing());
+            current.flushRequests(loop.isBusy());
           }
         });
   }
 
   @Override
   public void handleReadiness(boolean readable, boolean writable) {
+    loop.recordSocketEvent();
     runOperation(current -> current.handleReadiness(readable, writable));
   }
 

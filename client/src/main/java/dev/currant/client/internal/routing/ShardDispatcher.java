@@ -8,6 +8,7 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.loop.EventLoop;
+import dev.currant.client.internal.loop.SubmissionHold;
 import dev.currant.client.internal.request.KeyWriteRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
@@ -71,6 +72,7 @@ public final class ShardDispatcher
   private final ShardState shard;
   private final ClientContext context;
   private final EventLoop loop;
+  private final SubmissionHold hold = new SubmissionHold();
 
   private final @Nullable CacheReader cacheReader;
   private final @Nullable SharedMisses sharedMisses;
@@ -133,7 +135,15 @@ public final class ShardDispatcher
 
   @Override
   public void submitRequest(Request request) {
-    loop.submitRequest(request, checkAdmission(request));
+    loop.submitRequest(request, hold, checkAdmission(request));
+  }
+
+  @Override
+  public void recordSend(Node node, long holdEndNanos, long nowNanos) {
+    loop.recordSend();
+    if (node.equals(router.selectReadTarget(nowNanos))) {
+      loop.holdSubmissions(hold, holdEndNanos);
+    }
   }
 
   @Override
@@ -241,7 +251,7 @@ public final class ShardDispatcher
         && target.isReady()
         && (delayedMisses.tryDelayRead(request, nowNanos)
             || (request instanceof ReadRequest read
-                && sharedMisses.tryShareRequest(read, nowNanos)));
+                && sharedMisses.tryShareRequest(read, target.getRoundTripNanos(), nowNanos)));
   }
 
   @Override

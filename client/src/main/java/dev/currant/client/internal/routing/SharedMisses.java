@@ -28,6 +28,9 @@ final class SharedMisses {
   /** Bounds what a slow request adds to the reads that wait for it. */
   private static final long MAX_WAIT_NANOS = 2 * Times.NANOS_PER_MILLI;
 
+  /** On a slower network the wait would time out, and the read would have missed a send. */
+  private static final long MAX_ROUND_TRIP_NANOS = MAX_WAIT_NANOS / 4;
+
   private record Group(long waitEndNanos, List<ReadRequest> waitingReads) {}
 
   private final Listener listener;
@@ -42,7 +45,11 @@ final class SharedMisses {
   }
 
   /** Returns whether {@code read} waits for an earlier request, or else for its own timer. */
-  boolean tryShareRequest(ReadRequest read, long nowNanos) {
+  boolean tryShareRequest(ReadRequest read, long roundTripNanos, long nowNanos) {
+    if (roundTripNanos > MAX_ROUND_TRIP_NANOS) {
+      cache.countMiss();
+      return false;
+    }
     ByteBuffer key = ByteBuffer.wrap(read.key);
     Group group = groupsByKey.get(key);
     if (group != null && nowNanos < group.waitEndNanos()) {

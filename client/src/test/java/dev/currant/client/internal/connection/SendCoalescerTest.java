@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SendCoalescerTest {
   private static final long SEND_NANOS = (1 << 30) - 1;
 
-  private final SendCoalescer coalescer = new SendCoalescer(1);
+  private final SendCoalescer coalescer = createCoalescer(1, 2_000_000);
 
   @ParameterizedTest
   @CsvSource({"100000, 262144", "1500000, 2097152"})
@@ -22,9 +22,18 @@ class SendCoalescerTest {
     assertThat(coalescer.getHoldEndNanos()).isEqualTo(Times.NEVER);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50000, 131072", "300000, 1048576", "1000000, 2097152", "2000000, 3145728"})
+  void intervalOnALongRoundTripFollowsTheNetworkDelay(long delayNanos, long expectedIntervalNanos) {
+    SendCoalescer eightShards = createCoalescer(8, delayNanos);
+    eightShards.recordSend(1_500_000, 0, 0);
+    assertThat(eightShards.getNextSendNanos()).isEqualTo(expectedIntervalNanos - 1);
+  }
+
   @Test
   void doublesIntervalForManyShards() {
-    SendCoalescer wideBatcher = new SendCoalescer(SendCoalescer.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
+    SendCoalescer wideBatcher =
+        createCoalescer(SendCoalescer.MAX_SHORT_INTERVAL_SHARD_COUNT + 1, 2_000_000);
     wideBatcher.recordSend(800_000, 0, SEND_NANOS);
     assertThat(wideBatcher.holdRequests(SEND_NANOS)).isTrue();
     assertThat(wideBatcher.getHoldEndNanos())
@@ -33,7 +42,7 @@ class SendCoalescerTest {
 
   @Test
   void lengthensOnlyTheLongestIntervalForEightShards() {
-    SendCoalescer eightShards = new SendCoalescer(8);
+    SendCoalescer eightShards = createCoalescer(8, 2_000_000);
     eightShards.recordSend(800_000, 0, 0);
     assertThat(eightShards.holdRequests(0)).isTrue();
     assertThat(eightShards.getHoldEndNanos()).isEqualTo((3 << 20) - 1);
@@ -43,7 +52,7 @@ class SendCoalescerTest {
 
   @Test
   void endsHoldsOfAllConnectionsTogether() {
-    SendCoalescer other = new SendCoalescer(1);
+    SendCoalescer other = createCoalescer(1, 2_000_000);
     coalescer.recordSend(800_000, 0, SEND_NANOS + 100_000);
     other.recordSend(1_300_000, 0, SEND_NANOS + 900_000);
     assertThat(coalescer.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
@@ -61,7 +70,7 @@ class SendCoalescerTest {
   @ParameterizedTest
   @CsvSource({"3000000, 3194303", "5000000, 16000000", "20000000, 33554432"})
   void longQueueWithManyShardsEndsTheAlignment(long standingDelayNanos, long expectedHoldNanos) {
-    SendCoalescer wideBatcher = new SendCoalescer(313);
+    SendCoalescer wideBatcher = createCoalescer(313, 2_000_000);
     wideBatcher.recordSend(1_500_000, standingDelayNanos, 1_000_000);
     assertThat(wideBatcher.holdRequests(1_000_000)).isTrue();
     assertThat(wideBatcher.getHoldEndNanos()).isEqualTo(1_000_000 + expectedHoldNanos);
@@ -72,5 +81,13 @@ class SendCoalescerTest {
     coalescer.recordSend(SendCoalescer.MAX_ROUND_TRIP_NANOS, 0, SEND_NANOS);
     assertThat(coalescer.holdRequests(SEND_NANOS)).isTrue();
     assertThat(coalescer.getHoldEndNanos()).isEqualTo(SEND_NANOS + (1 << 20));
+  }
+
+  private static SendCoalescer createCoalescer(int shardCount, long meanDelayNanos) {
+    SendCoalescer created = new SendCoalescer(shardCount, new NetworkDelay());
+    for (int count = 0; count < 100; count++) {
+      created.recordProbeReply(1_000_000, meanDelayNanos);
+    }
+    return created;
   }
 }
