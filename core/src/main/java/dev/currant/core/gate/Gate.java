@@ -51,7 +51,9 @@ public final class Gate {
     this.estimator = estimator;
     this.forecaster =
         new Forecaster(
-            local.environment.rowStore()::readCachedRow, local.environment.calibrationStore());
+            (keyBuffer, keyOffset, keyLength, row) ->
+                local.environment.rowStore().readCachedRow(keyBuffer, keyOffset, keyLength, row),
+            local.environment.calibrationStore());
     this.roundTripSource = peers::getLiveRoundTripNanos;
     this.clockConfirmation =
         new ClockConfirmation(peers, table.readReplicaGates, local.recentVersions.clock, local);
