@@ -70,6 +70,32 @@ class FailoverTest {
     }
   }
 
+  /** Bug 1071. */
+  @Test
+  void localReplyWinsIfBothArriveDuringAStallOfTheClient() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      FakeNode local = cluster.getNode(0);
+      FakeNode remote = cluster.getNode(1);
+      CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(1));
+      CompletableFuture<ReadResult> read = client.getAsync("key", LONG_DEADLINE);
+      Command firstAttempt = local.takeCommand();
+      Command hedge = remote.takeCommand();
+
+      CompletableFuture<?> stall =
+          client
+              .getAsync("stall", LONG_DEADLINE)
+              .thenRun(
+                  () -> {
+                    hedge.replyValue("remote", 1);
+                    firstAttempt.replyValue("local", 1);
+                  });
+      remote.takeCommand().replyValue("value", 1);
+      stall.get();
+
+      assertThat(read.get().getValueAsString()).isEqualTo("local");
+    }
+  }
+
   @Test
   void hedgesStayWithinTheBudget() throws Exception {
     try (FakeCluster cluster = new FakeCluster(2, 1)) {

@@ -61,6 +61,7 @@ public final class FailureDetector {
   private long periodicProbeNanos;
   private long suspectedNanos = NEVER;
   private long overloadEndNanos;
+  private long ownStallEndNanos;
   private int probeDelayShift;
 
   /** The time at which the token bucket that limits suspicions will be full again. */
@@ -155,7 +156,20 @@ public final class FailureDetector {
     if (startNanos < overloadEndNanos) {
       timeoutNanos = OVERLOADED_PROBE_TIMEOUT_NANOS;
     }
-    return startNanos + roundTripNanos + roundTripNanos / 4 + timeoutNanos;
+    return Math.max(startNanos, ownStallEndNanos)
+        + roundTripNanos
+        + roundTripNanos / 4
+        + timeoutNanos;
+  }
+
+  /**
+   * Restarts the probe's timeout after a stall of the sender. If that stopped its whole machine,
+   * the probe or its reply may still wait there. A sender that stalls all the time suspects later.
+   */
+  public void recordOwnStall(long endNanos) {
+    if (endNanos - getProbeSilenceStartNanos() < DAMPED_PROBE_TIMEOUT_NANOS) {
+      ownStallEndNanos = endNanos;
+    }
   }
 
   public void recordRequestSent(long nowNanos) {

@@ -22,12 +22,6 @@ final class LocalCopies<R extends RoutedRequest<R>, T extends Target> {
   /** A change of copy makes every cached row miss once, so a single stall must not cause one. */
   private static final long CACHED_LATENCY_TOLERANCE_NANOS = 4 * NANOS_PER_MILLI;
 
-  /** A read that has used this fraction of its deadline is hedged whatever the budget. */
-  private static final int DEADLINE_TO_FORCED_HEDGE_RATIO = 4;
-
-  /** A timer that fires later shows that the sender's thread delays the read, and not the node. */
-  private static final long MAX_TIMER_DELAY_NANOS = 2 * NANOS_PER_MILLI;
-
   private final ShardRouter.Sender<R, T> sender;
   private final TargetSelector<T> selector;
   private final ReadPolicy policy;
@@ -73,9 +67,8 @@ final class LocalCopies<R extends RoutedRequest<R>, T extends Target> {
    */
   void hedgeRead(R read, long nowNanos) {
     long ageNanos = nowNanos - read.timingStartNanos;
-    boolean isForced =
-        ageNanos >= (read.deadlineNanos - read.timingStartNanos) / DEADLINE_TO_FORCED_HEDGE_RATIO;
-    if (nowNanos - read.localHedgeNanos > MAX_TIMER_DELAY_NANOS && !isForced) {
+    boolean isForced = read.isHedgeForced(nowNanos);
+    if (read.isTimerLate(read.localHedgeNanos, nowNanos)) {
       read.localHedgeNanos = nowNanos + NANOS_PER_MILLI;
       return;
     }

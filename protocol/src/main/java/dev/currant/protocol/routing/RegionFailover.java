@@ -7,9 +7,10 @@ import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
  * when they return. It compares only attempts of one read, so a delay that all copies share, or the
  * sender's own, moves nothing. It is handed the time. Owned by the router's thread.
  *
- * <p>Requests leave once hedges keep overtaking local attempts. From then on a growing share of the
- * reads, the <em>trials</em>, also goes to a local copy. Requests return once that copy has won the
- * races under the whole load. See journal/slow-nodes.md.
+ * <p>Requests leave once hedges keep overtaking local attempts. Reads then still go to a local copy
+ * too, as <em>trials</em>, so that leaving makes none slower. Only while that copy loses most of
+ * the races does their share fall, so that its backlog drains. Requests return once it has won the
+ * races under the whole load. See journal/slow-nodes.md and journal/stalled-machines.md.
  */
 final class RegionFailover {
   /** Requests leave once the reads that a hedge has overtaken span this much time. */
@@ -24,14 +25,19 @@ final class RegionFailover {
   /** A copy may delay one read in this many, which is about what hedges can cover. */
   private static final int READS_PER_TOLERATED_DELAY = 32;
 
-  /** At the first step, one read in two to this power is a trial. Each step doubles the share. */
-  private static final int RAMP_STEP_COUNT = 5;
+  /** At least one read in two to this power is a trial. */
+  private static final int MAX_HALVING_COUNT = 5;
 
-  private static final long MIN_STEP_NANOS = 25 * NANOS_PER_MILLI;
-  private static final long MAX_STEP_NANOS = 400 * NANOS_PER_MILLI;
+  /** The share of the trials changes at most this often. */
+  private static final long STEP_NANOS = 25 * NANOS_PER_MILLI;
 
   /** A node that is slightly too slow needs this long to build a backlog. */
-  static final long FULL_LOAD_NANOS = 1500 * NANOS_PER_MILLI;
+  private static final long MAX_FULL_LOAD_NANOS = 1500 * NANOS_PER_MILLI;
+
+  /**
+   * The local copy must win this many times as long as the failover had lasted at its last loss.
+   */
+  private static final int FULL_LOAD_TO_LOSING_RATIO = 2;
 
   /** Without reads, nothing shows that the local copies are still slow. */
   private static final long IDLE_TIMEOUT_NANOS = 5000 * NANOS_PER_MILLI;
@@ -42,11 +48,11 @@ final class RegionFailover {
   private long lastSuspectedNanos;
   private long lastReadNanos;
   private long lastTrialNanos;
-  private long stepNanos;
+  private long activationNanos;
   private long stepStartNanos;
   private long fullLoadStartNanos;
-  private int remainingStepCount;
-  private int stepReadCount;
+  private int halvingCount;
+  private int untriedReadCount;
   private int wonTrialCount;
   private int lostTrialCount;
 
@@ -85,9 +91,13 @@ final class RegionFailover {
     lastOvertakenNanos = nowNanos;
     if (overtakenNanos >= MAX_OVERTAKEN_NANOS) {
       active = true;
+      if (nowNanos - lastReadNanos > MAX_FULL_LOAD_NANOS) {
+        // Otherwise the last failover ended too early, and this one continues it.
+        activationNanos = nowNanos;
+      }
       lastReadNanos = nowNanos;
-      stepNanos = MIN_STEP_NANOS;
-      startStep(RAMP_STEP_COUNT, nowNanos);
+      fullLoadStartNanos = nowNanos + STEP_NANOS;
+      startStep(0, nowNanos);
     }
   }
 
@@ -95,11 +105,12 @@ final class RegionFailover {
   boolean selectTrial(long nowNanos) {
     lastReadNanos = nowNanos;
     // Only a result ends a step, so a sender with few reads needs a trial in each.
-    boolean isTrial =
-        (stepReadCount++ & ((1 << remainingStepCount) - 1)) == 0
-            || nowNanos - lastTrialNanos >= stepNanos;
-    lastTrialNanos = isTrial ? nowNanos : lastTrialNanos;
-    return isTrial;
+    if (++untriedReadCount < 1 << halvingCount && nowNanos - lastTrialNanos < STEP_NANOS) {
+      return false;
+    }
+    untriedReadCount = 0;
+    lastTrialNanos = nowNanos;
+    return true;
   }
 
   void recordTrialResult(boolean localCopyWon, long nowNanos) {
@@ -108,25 +119,26 @@ final class RegionFailover {
     }
     wonTrialCount += localCopyWon ? 1 : 0;
     lostTrialCount += localCopyWon ? 0 : 1;
-    if (nowNanos - stepStartNanos < stepNanos) {
+    if (nowNanos - stepStartNanos < STEP_NANOS) {
       return;
     }
-    if (lostTrialCount * READS_PER_TOLERATED_DELAY > wonTrialCount) {
-      stepNanos = Math.min(MAX_STEP_NANOS, 2 * stepNanos);
-      startStep(RAMP_STEP_COUNT, nowNanos);
-    } else if (remainingStepCount > 0) {
+    boolean hasLosses = lostTrialCount * READS_PER_TOLERATED_DELAY > wonTrialCount;
+    if (hasLosses || halvingCount > 0) {
       fullLoadStartNanos = nowNanos;
-      startStep(remainingStepCount - 1, nowNanos);
-    } else {
-      active = nowNanos - fullLoadStartNanos < FULL_LOAD_NANOS;
-      startStep(0, nowNanos);
     }
+    long requiredNanos =
+        Math.min(
+            MAX_FULL_LOAD_NANOS,
+            FULL_LOAD_TO_LOSING_RATIO * (fullLoadStartNanos - activationNanos));
+    active = nowNanos - fullLoadStartNanos < requiredNanos;
+    startStep(
+        lostTrialCount > wonTrialCount ? Math.min(MAX_HALVING_COUNT, halvingCount + 1) : 0,
+        nowNanos);
   }
 
-  private void startStep(int newRemainingStepCount, long nowNanos) {
-    remainingStepCount = newRemainingStepCount;
+  private void startStep(int newHalvingCount, long nowNanos) {
+    halvingCount = newHalvingCount;
     stepStartNanos = nowNanos;
-    stepReadCount = 0;
     wonTrialCount = 0;
     lostTrialCount = 0;
   }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the subclass
  */
 public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWheel.Timer {
+  /** A read that has used this fraction of its deadline is hedged whatever the budget. */
+  private static final int DEADLINE_TO_FORCED_HEDGE_RATIO = 4;
+
   private static final byte[] AFTER = RespEncoder.encodeArguments("AFTER");
   private static final byte[] BEFORE = RespEncoder.encodeArguments("BEFORE");
   private static final byte[] REQUEST_ID = RespEncoder.encodeArguments("REQUESTID");
@@ -76,6 +79,9 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
 
   /** See {@link RegionFailover}. */
   boolean trial;
+
+  /** Whether the read becomes a trial as soon as a local copy is ready. */
+  boolean selectedForTrial;
 
   /** Null unless this write is ordered among others of its key. */
   WriteOrder.@Nullable Lane<R> lane;
@@ -154,5 +160,20 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
     attemptMask &= ~target.getAttemptBit();
     sentMask &= ~target.getAttemptBit();
     return !finished && !abandoned && (ignoredMask & target.getAttemptBit()) == 0;
+  }
+
+  final boolean isHedgeForced(long nowNanos) {
+    return nowNanos - timingStartNanos
+        >= (deadlineNanos - timingStartNanos) / DEADLINE_TO_FORCED_HEDGE_RATIO;
+  }
+
+  /** Returns whether the sender's own stall explains why a hedge was due at {@code dueNanos}. */
+  final boolean isTimerLate(long dueNanos, long nowNanos) {
+    return nowNanos - dueNanos > TimerWheel.MAX_PUNCTUAL_DELAY_NANOS && !isHedgeForced(nowNanos);
+  }
+
+  /** Returns whether the read races a local copy during a {@link RegionFailover}. */
+  public final boolean isTrial() {
+    return trial;
   }
 }

@@ -108,6 +108,9 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       boolean avoidsRegion = failover.isActive(nowNanos);
       if (request.isRead()) {
         startDuplicates(request, avoidsRegion, nowNanos);
+        if (avoidsRegion && request.selectedForTrial) {
+          ensureTrial(request, nowNanos);
+        }
       }
       T target = selectTarget(request, avoidsRegion);
       retryNanos =
@@ -130,6 +133,10 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       localCopies.hedgeRead(request, nowNanos);
     }
     if (nowNanos < request.hedgeNanos) {
+      return;
+    }
+    if (request.isTimerLate(request.hedgeNanos, nowNanos)) {
+      request.hedgeNanos = nowNanos + RemoteHedges.HEDGE_MARGIN_NANOS;
       return;
     }
     request.hedgeNanos = NEVER;
@@ -362,14 +369,22 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       if (read.expectsImmediateReply()) {
         remoteHedges.maybeWarmStandby(read, findExcludedMask(read), nowNanos);
       }
-    } else if (read.expectsImmediateReply() && failover.selectTrial(nowNanos)) {
-      T copy =
-          selector.selectTarget(
-              read.allowsReadReplica(), ~selector.getLocalMask() | findExcludedMask(read));
-      if (copy != null && copy.isReady()) {
-        read.trial = true;
-        sender.sendDuplicate(read, copy, nowNanos);
-      }
+    } else {
+      read.selectedForTrial = read.expectsImmediateReply() && failover.selectTrial(nowNanos);
+    }
+  }
+
+  /** A read that found no ready local copy at its start gets its trial when one returns. */
+  private void ensureTrial(R read, long nowNanos) {
+    if (hasReadyLocalAttempt(read)) {
+      return;
+    }
+    T copy =
+        selector.selectTarget(
+            read.allowsReadReplica(), ~selector.getLocalMask() | findExcludedMask(read));
+    if (copy != null && copy.isReady()) {
+      read.trial = true;
+      sender.sendDuplicate(read, copy, nowNanos);
     }
   }
 

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * allocate nothing. A timer never fires early. Owned by one I/O thread.
  */
 public final class TimerWheel {
+  /** A timer that fires later shows a stall of the wheel's own thread or machine. */
+  public static final long MAX_PUNCTUAL_DELAY_NANOS = 2 * Times.NANOS_PER_MILLI;
+
   /** A tick is 262 microseconds, and a revolution 1.07 seconds. */
   private static final int TICK_SHIFT = 18;
 

@@ -54,6 +54,16 @@ class FailureDetectorTest {
   }
 
   @Test
+  void ownStallRestartsTheProbeTimeoutButNotForEver() {
+    FailureDetector detector = createServingDetector();
+    detector.recordProbeSent(12 * MILLI);
+    detector.recordOwnStall(30 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(33 * MILLI);
+    detector.recordOwnStall(60 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(33 * MILLI);
+  }
+
+  @Test
   void waitsLongerOnlyWhileProbesAreUsuallyDelayed() {
     FailureDetector detector = createServingDetector();
     answerProbe(detector, 0, 5 * MILLI);

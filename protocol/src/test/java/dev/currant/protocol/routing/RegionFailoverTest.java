@@ -29,15 +29,29 @@ final class RegionFailoverTest {
   }
 
   @Test
-  void slowCopyGetsFewTrialsAndAHealedOneGetsItsReadsBackGradually() {
+  void slowCopyGetsFewTrialsAndAHealedOneMustCarryTheWholeLoad() {
     startFailover();
 
-    assertThat(countTrials(10_000, /* localCopyWins= */ false)).isLessThan(400);
-    assertThat(countTrials(1_000, /* localCopyWins= */ true)).isLessThan(100);
-    assertThat(countTrials(2_000, /* localCopyWins= */ true)).isBetween(500, 1_900);
+    assertThat(countTrials(20, /* localCopyWins= */ false)).isEqualTo(20);
+    countTrials(200, /* localCopyWins= */ false);
+    assertThat(countTrials(10_000, /* localCopyWins= */ false)).isLessThan(450);
+    countTrials(60, /* localCopyWins= */ true);
+    assertThat(countTrials(1_400, /* localCopyWins= */ true)).isEqualTo(1_400);
     assertThat(failover.isActive(nowNanos)).isTrue();
-    countTrials(1_500, /* localCopyWins= */ true);
+    countTrials(150, /* localCopyWins= */ true);
     assertThat(failover.isActive(nowNanos)).isFalse();
+  }
+
+  @Test
+  void failoverAfterOneStallIsShortAndARepeatedOneIsLonger() {
+    startFailover();
+    countTrials(100, /* localCopyWins= */ true);
+    assertThat(failover.isActive(nowNanos)).isFalse();
+
+    nowNanos += 500 * NANOS_PER_MILLI;
+    startFailover();
+    countTrials(1_000, /* localCopyWins= */ true);
+    assertThat(failover.isActive(nowNanos)).isTrue();
   }
 
   @Test

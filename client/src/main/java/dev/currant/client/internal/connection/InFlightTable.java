@@ -44,7 +44,7 @@ public final class InFlightTable {
     return size > readCount;
   }
 
-  boolean hasReads() {
+  public boolean hasReads() {
     return readCount > 0;
   }
 

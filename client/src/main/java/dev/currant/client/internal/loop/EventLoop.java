@@ -58,6 +58,8 @@ public final class EventLoop implements IoThread.Task {
 
   private final long intervalNanos;
   private long iterationStartNanos;
+  private long plannedStartNanos;
+  private long stallEndNanos;
   private boolean hasSent;
 
   /** A selector waits whole milliseconds, so the first submission from this time on wakes it. */
@@ -169,16 +171,31 @@ public final class EventLoop implements IoThread.Task {
 
   @Override
   public long getNextIterationNanos() {
+    plannedStartNanos = computeNextIterationNanos();
+    return plannedStartNanos;
+  }
+
+  /** Returns the start of the last iteration that was late. */
+  public long getStallEndNanos() {
+    return stallEndNanos;
+  }
+
+  private long computeNextIterationNanos() {
     if (isPacing()) {
       return iterationStartNanos + intervalNanos;
     }
     nextTimerNanos = timers.getNextExpiryNanos();
-    return newestSubmission.get() == null && addedShards.isEmpty() ? nextTimerNanos : 0;
+    return newestSubmission.get() == null && addedShards.isEmpty()
+        ? nextTimerNanos
+        : iterationStartNanos;
   }
 
   @Override
   public void runIteration() {
     long nowNanos = clock.getNanos();
+    if (nowNanos - plannedStartNanos > TimerWheel.MAX_PUNCTUAL_DELAY_NANOS) {
+      stallEndNanos = nowNanos;
+    }
     timers.expireTimers(nowNanos);
     iterationStartNanos = nowNanos;
     requestRate.updateRate(nowNanos);

@@ -47,6 +47,12 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     /** Connects to the read replicas of the latest topology, and leaves the others. */
     void followTopology();
 
+    /**
+     * Precedes another region's replies to reads. After a stall of the client both sockets are
+     * readable, in an order that says nothing about the nodes.
+     */
+    void readLocalReplies();
+
     void recordSend(Node node, long holdEndNanos, long nowNanos);
 
     void updateBacklog(Node node, long delayNanos);
@@ -249,7 +255,17 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   @Override
   public void handleReadiness(boolean readable, boolean writable) {
     loop.recordSocketEvent();
+    if (!local && readable && connection != null && connection.inFlight.hasReads()) {
+      owner.readLocalReplies();
+    }
     runOperation(current -> current.handleReadiness(readable, writable));
+  }
+
+  /** Handles the replies that have arrived, if a read is unanswered or the node is suspected. */
+  void readArrivedReplies() {
+    if (connection != null && (connection.inFlight.hasReads() || getSuspectedNanos() != NEVER)) {
+      runOperation(Connection::readReplies);
+    }
   }
 
   @Override
@@ -342,6 +358,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
   private void checkConnection(Connection current, long nowNanos) throws IOException {
     FailureDetector detector = current.detector;
+    detector.recordOwnStall(loop.getStallEndNanos());
     long silenceLimitNanos = Math.min(detector.getSuspicionDueNanos(), getCloseDueNanos(current));
     // Reading first keeps a pause of this process from being taken for the node's silence.
     if (nowNanos >= silenceLimitNanos && !(current.isEstablished() && current.readReplies())) {

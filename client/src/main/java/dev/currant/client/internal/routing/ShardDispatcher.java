@@ -139,6 +139,11 @@ public final class ShardDispatcher
   }
 
   @Override
+  public void readLocalReplies() {
+    selector.getLocalCopies().forEach(Node::readArrivedReplies);
+  }
+
+  @Override
   public void recordSend(Node node, long holdEndNanos, long nowNanos) {
     loop.recordSend();
     if (node.equals(router.selectReadTarget(nowNanos))) {
@@ -450,7 +455,7 @@ public final class ShardDispatcher
       } else {
         lastLocalAttemptNanos = nowNanos;
       }
-      if (remote && request.isRead()) {
+      if (remote && request.isRead() && !request.isTrial()) {
         duplicator.duplicateRead(request, node, nowNanos - lastLocalAttemptNanos, nowNanos);
       }
     }

@@ -51,6 +51,8 @@ final class SlowNodeRun implements ServerWorkload {
     /** The node answers probes at once, while its reads wait for the replica thread. */
     REPLICA_THREAD_BACKLOG,
     REPEATED_PAUSES,
+    /** Every local copy pauses for 5 to 20 ms at a time, and about once a second for 100 ms. */
+    STOLEN_CPU,
     FREEZE,
     SLOW_DISK,
     CRASH
@@ -77,6 +79,9 @@ final class SlowNodeRun implements ServerWorkload {
 
   /** Whether the client has a near cache, and its I/O thread runs only every 30 ms. */
   boolean saturatesClient;
+
+  /** Whether the client has a near cache, and pauses for 5 to 20 ms half of the time. */
+  boolean stallsClient;
 
   /** Whether plain reads accept any copy even without {@code hold_tokenless_reads}. */
   boolean sendsReadOnly;
@@ -127,6 +132,7 @@ final class SlowNodeRun implements ServerWorkload {
       case STARVATION -> addPauses(FaultKind.FREEZE, 4, 40, 1);
       case REPLICA_THREAD_BACKLOG -> addPauses(FaultKind.REPLICA_THREAD_PAUSE, 150, 240, 1);
       case REPEATED_PAUSES -> addPauses(FaultKind.FREEZE, 50, 200, 875);
+      case STOLEN_CPU -> addStolenCpu(hasReadReplicas);
       case FREEZE -> addFault(FaultKind.FREEZE, 0);
       case SLOW_DISK -> addFault(FaultKind.THROTTLED_DISK, 250 * MILLISECOND);
       case CRASH -> addFault(FaultKind.CRASH, 0);
@@ -160,6 +166,21 @@ final class SlowNodeRun implements ServerWorkload {
     }
   }
 
+  private void addStolenCpu(boolean hasReadReplicas) {
+    SplittableRandom random = new SplittableRandom(scenario.replicas.seed);
+    for (long startNanos = FAULT_START_NANOS; startNanos < FAULT_END_NANOS; ) {
+      long durationNanos = (random.nextInt(16) == 0 ? 100 : random.nextLong(5, 20)) * MILLISECOND;
+      scenario.replicas.faults.add(
+          new Fault(FaultKind.FREEZE, startNanos, durationNanos, regionIndex));
+      if (hasReadReplicas) {
+        int memberId = scenario.replicas.replicaCount + regionIndex;
+        scenario.replicas.faults.add(
+            new Fault(FaultKind.FREEZE, startNanos, durationNanos, memberId));
+      }
+      startNanos += durationNanos + random.nextLong(MILLISECOND, 100 * MILLISECOND);
+    }
+  }
+
   @Override
   public void scheduleTraffic() {
     context.events().scheduleAt(SECOND, this::connectClient);
@@ -187,7 +208,7 @@ final class SlowNodeRun implements ServerWorkload {
             /* login= */ null,
             /* tlsConnector= */ null,
             /* allowsPlaintextPassword= */ false,
-            /* nearCacheBytes= */ saturatesClient ? 1 << 20 : 0,
+            /* nearCacheBytes= */ saturatesClient || stallsClient ? 1 << 20 : 0,
             /* ioThreadCount= */ 1,
             /* maxInFlightRequests= */ 4096,
             /* hedgeBudgetRatio= */ 0.02,
@@ -199,6 +220,8 @@ final class SlowNodeRun implements ServerWorkload {
         new ClientMachine(cluster, regionIndex, /* meanPointsPerPreemption= */ 0);
     if (saturatesClient) {
       context.events().scheduleAt(TRAFFIC_START_NANOS, () -> pauseRepeatedly(machine));
+    } else if (stallsClient) {
+      context.events().scheduleAt(FAULT_START_NANOS, () -> pauseRandomly(machine));
     }
     var _ =
         MultiplexingClient.connectAsync(settings, machine)
@@ -209,6 +232,15 @@ final class SlowNodeRun implements ServerWorkload {
     long endNanos = context.getNowNanos() + 30 * MILLISECOND;
     machine.pauseProcess(endNanos, /* suspends= */ false);
     context.events().scheduleAt(endNanos + MILLISECOND / 10, () -> pauseRepeatedly(machine));
+  }
+
+  private void pauseRandomly(ClientMachine machine) {
+    long durationNanos = 5 * MILLISECOND + context.drawUpTo(15 * MILLISECOND);
+    machine.pauseProcess(context.getNowNanos() + durationNanos, /* suspends= */ false);
+    context
+        .events()
+        .scheduleAfter(
+            durationNanos + context.drawUpTo(25 * MILLISECOND), () -> pauseRandomly(machine));
   }
 
   /** Half of the writes are of the hot key. Values ascend. */

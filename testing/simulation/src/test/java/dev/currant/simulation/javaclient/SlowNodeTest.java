@@ -40,6 +40,19 @@ final class SlowNodeTest {
         .isLessThan(NEAREST_ROUND_TRIP_MILLIS[regionIndex] + READ_LIMIT_MILLIS);
   }
 
+  /** Bug 1071. The copies are paused for a quarter of the time. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void readsBetweenRepeatedStallsStayLocal(int regionIndex, boolean hasReadReplicas) {
+    SlowNodeRun run =
+        new SlowNodeRun(1, Route.JAVA_CLIENT, Impairment.STOLEN_CPU, regionIndex, hasReadReplicas);
+    run.measuredEndNanos = SlowNodeRun.FAULT_END_NANOS;
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(75)).isLessThan(READ_LIMIT_MILLIS);
+  }
+
   /** Bug 850 keeps the 99th percentile from the limit. */
   @ParameterizedTest
   @CsvSource({"READ_REPLICA, true, 10", "FORWARDER, false, 22"})
