@@ -3,6 +3,8 @@ package dev.currant.client.internal.connection;
 import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 import static dev.currant.protocol.routing.Times.NEVER;
 
+import dev.currant.client.internal.loop.NetworkDelay;
+
 /**
  * Limits a busy connection to one send per interval of 2 to 4 times the lesser of its round trip
  * and the {@link NetworkDelay}, and at most 2.1 to 4.2 ms by the number of shards. Where the

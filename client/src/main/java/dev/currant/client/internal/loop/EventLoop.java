@@ -2,7 +2,6 @@ package dev.currant.client.internal.loop;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.config.ClientSettings;
-import dev.currant.client.internal.connection.NetworkDelay;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.IoThread;
 import dev.currant.client.internal.request.Request;

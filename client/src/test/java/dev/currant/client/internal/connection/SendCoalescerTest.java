@@ -2,6 +2,7 @@ package dev.currant.client.internal.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.client.internal.loop.NetworkDelay;
 import dev.currant.protocol.routing.Times;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package dev.currant.client.internal.connection;
+package dev.currant.client.internal.loop;
 
 /**
  * The mean time by which the probes of an I/O thread's nearby nodes exceed their shortest round
@@ -9,11 +9,11 @@ public final class NetworkDelay {
 
   private long meanNanos;
 
-  void recordConnectionMean(long connectionMeanNanos) {
+  public void recordConnectionMean(long connectionMeanNanos) {
     meanNanos += (connectionMeanNanos - meanNanos) / SMOOTHING_DIVISOR;
   }
 
-  long getMeanNanos() {
+  public long getMeanNanos() {
     return meanNanos;
   }
 }
