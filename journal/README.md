@@ -77,6 +77,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [`FALLBACK`](fallback-reads.md)
 - [What a replica must fetch, and when it may vote](recovery-protocol.md)
 - [The request path](request-path.md)
+- [The cost of a read](read-loop.md)
+- [Client TLS in BoringSSL, and reconnect storms](native-tls.md)
 - [Latency spikes on a half-idle node](latency-spikes.md)
 - [Resident memory](resident-memory.md)
 - [The row cache](row-cache.md)

@@ -1,5 +1,6 @@
 package dev.currant.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,13 +10,23 @@ import dev.currant.server.config.ConfigText;
 import dev.currant.server.security.SecretFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
@@ -101,6 +112,67 @@ final class ClientTlsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void repliesBeyondTheSocketBuffersArriveInOrder(String protocol) throws Exception {
+    SSLSocket socket = openTlsSocket();
+    socket.setEnabledProtocols(new String[] {protocol});
+    String key = cluster.findKey("large" + protocol, 0);
+    byte[] valueBytes = new byte[300_000];
+    new SplittableRandom(1).nextBytes(valueBytes);
+    String value = new String(valueBytes, ISO_8859_1);
+    try (TestClient client = new TestClient(socket)) {
+      authenticateClient(client, "client");
+      TestCluster.waitUntil("a0 writes", () -> client.getText("SET", key, value).equals("OK"));
+      for (int index = 0; index < 40; index++) {
+        client.sendCommand("GET", key);
+        client.sendCommand("ECHO", "reply" + index);
+      }
+      client.sendCommand("QUIT");
+      for (int index = 0; index < 40; index++) {
+        assertThat(client.readReplies(2)).containsExactly(value, "reply" + index);
+      }
+      assertThat(client.readReply()).isEqualTo("OK");
+      assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void connectionSurvivesKeyUpdates() throws Exception {
+    SSLSocket socket = openTlsSocket();
+    try (TestClient client = new TestClient(socket)) {
+      authenticateClient(client, "client");
+      for (int index = 0; index < 3; index++) {
+        socket.startHandshake();
+        assertThat(client.getText("ECHO", "reply" + index)).isEqualTo("reply" + index);
+      }
+    }
+  }
+
+  @Test
+  void commandsThatArriveWithTheEndOfTheHandshakeAndTheFinAreAnswered() throws Exception {
+    BufferingSocket transport = new BufferingSocket(cluster.getPort("a0"));
+    try (TestClient client = new TestClient(wrapSocket(transport))) {
+      client.sendCommand("GET", "k");
+      client.shutDownOutput();
+      assertThat((String) client.readReply()).startsWith("-NOAUTH ");
+      assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void corruptRecordClosesOnlyItsConnection() throws Exception {
+    Socket transport = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("a0"));
+    try (TestClient client = new TestClient(wrapSocket(transport));
+        TestClient otherClient = new TestClient(openTlsSocket())) {
+      authenticateClient(client, "client");
+      authenticateClient(otherClient, "client");
+      transport.getOutputStream().write(Arrays.copyOf(new byte[] {23, 3, 3, 0, 32}, 5 + 32));
+      assertThatThrownBy(client::readReply).hasMessageContaining("bad_record_mac");
+      assertThat(otherClient.getText("ECHO", "reply")).isEqualTo("reply");
+    }
+  }
+
   @Test
   void passwordSelectsTheRole() throws Exception {
     try (TestClient client = new TestClient(openTlsSocket())) {
@@ -168,12 +240,62 @@ final class ClientTlsTest {
   }
 
   private SSLSocket openTlsSocket() throws IOException {
+    return wrapSocket(new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("a0")));
+  }
+
+  private SSLSocket wrapSocket(Socket transport) throws IOException {
     byte[] pemBytes =
         ConfigText.readText(directory.resolve("ca.crt")).replace(" \r", "").getBytes(UTF_8);
     JdkSslContext context =
         (JdkSslContext)
-            SslContextBuilder.forClient().trustManager(new ByteArrayInputStream(pemBytes)).build();
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new ByteArrayInputStream(pemBytes))
+                .build();
     return (SSLSocket)
-        context.context().getSocketFactory().createSocket("127.0.0.1", cluster.getPort("a0"));
+        context
+            .context()
+            .getSocketFactory()
+            .createSocket(transport, "127.0.0.1", transport.getPort(), true);
+  }
+
+  /** Sends nothing until it reads or shuts its output down, so that records share a segment. */
+  private static final class BufferingSocket extends Socket {
+    private final ByteArrayOutputStream unsentBytes = new ByteArrayOutputStream();
+
+    BufferingSocket(int port) throws IOException {
+      super(InetAddress.getLoopbackAddress(), port);
+    }
+
+    @Override
+    public OutputStream getOutputStream() {
+      return unsentBytes;
+    }
+
+    @Override
+    public InputStream getInputStream() throws IOException {
+      return new FilterInputStream(super.getInputStream()) {
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+          if (available() == 0) {
+            sendBytes();
+          }
+          return super.read(target, offset, length);
+        }
+      };
+    }
+
+    @Override
+    public void shutdownOutput() throws IOException {
+      sendBytes();
+      super.shutdownOutput();
+    }
+
+    private void sendBytes() throws IOException {
+      if (unsentBytes.size() > 0) {
+        unsentBytes.writeTo(super.getOutputStream());
+        unsentBytes.reset();
+      }
+    }
   }
 }

@@ -54,6 +54,7 @@ public final class Connection {
   private boolean closingWhenIdle;
   private boolean hasLaterInput;
   private boolean hasProbedHealth;
+  private boolean receivesTicks;
   private long receivedBytes;
   private long bulkBytesBeforeRead;
   private long lastBacklogNanos = Times.DISTANT_PAST;
@@ -168,6 +169,7 @@ public final class Connection {
   }
 
   void beginSocketRead() {
+    requestTicks();
     bulkBytesBeforeRead = writer.getTotalBulkBytes();
     lastReadNanos = clock.getMonotonicNanos();
     lastProgressNanos = lastReadNanos;
@@ -215,7 +217,34 @@ public final class Connection {
     return output;
   }
 
-  void runTick(long nowNanos) {
+  /** Makes the thread call {@link #runTick} until that returns false. */
+  void requestTicks() {
+    if (!receivesTicks) {
+      receivesTicks = true;
+      thread.tickedConnections.add(this);
+    }
+  }
+
+  /** Returns false if no tick can have an effect before the next input or stall. */
+  boolean runTick(long nowNanos) {
+    if (channel.isActive()) {
+      checkTimers(nowNanos);
+    }
+    receivesTicks = channel.isActive() && !isIdle();
+    return receivesTicks;
+  }
+
+  private boolean isIdle() {
+    return authentication.isComplete()
+        && !paused
+        && !diskSlow
+        && !stalledInput.hasInputFromStall()
+        && replies.isEmpty()
+        && output.isEmpty()
+        && backlog.isEmpty();
+  }
+
+  private void checkTimers(long nowNanos) {
     if (authentication.hasTimedOut(nowNanos)) {
       closeImmediately();
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the bytes of plaintext connections without Netty's pipeline: it receives from the sockets
+ * Moves the bytes of clients' connections without Netty's pipeline: it receives from the sockets
  * that one poll reported, executes their commands, and sends the replies together. Netty keeps the
  * polling, full sockets, errors and closing. Owned by one I/O thread. See journal/request-path.md.
  */
@@ -97,14 +97,18 @@ final class DirectIo {
   }
 
   /**
-   * Copies less than {@link #MAX_QUEUED_SEND_BYTES} to be sent before this thread's next poll or
-   * task. {@code output} must have no other send queued.
+   * Returns the batch to which {@code output} must add one send of at most {@code length} bytes,
+   * before it calls {@link #commitSend}. It must have no other send queued.
    */
-  void queueSend(SocketOutput output, Socket socket, byte[] source, int length) {
+  SocketBatch reserveSend(int length) {
     if (!sends.hasRoom(length)) {
       flushSends();
     }
-    sends.addSend(socket, source, length);
+    return sends;
+  }
+
+  /** The bytes are sent before this thread's next poll or task. */
+  void commitSend(SocketOutput output) {
     queuedOutputs.add(output);
     if (!executingInput) {
       flushSends();

@@ -4,10 +4,12 @@ import dev.currant.core.spi.Clock;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop and the buffers that its connections use in turn. Owned by that loop. */
 public final class IoThread {
@@ -17,7 +19,7 @@ public final class IoThread {
   /** Growing the buffer again for each page of large values costs more than sending the page. */
   private static final int RETAINED_OUTPUT_BYTES = 4 << 20;
 
-  final byte[] inputBuffer = new byte[READ_BYTES];
+  final byte[] inputBuffer = new byte[TlsBuffers.MAX_PLAINTEXT_BYTES];
   final ClientResources resources;
   final Clock clock;
   final DirectIo directIo;
@@ -26,11 +28,16 @@ public final class IoThread {
   final RefusalLimiter refusalLimiter;
   final Set<Connection> connections = new LinkedHashSet<>();
 
+  /** A tick of thousands of idle connections would delay the others by milliseconds. */
+  final List<Connection> tickedConnections = new ArrayList<>();
+
   private final EventLoop eventLoop;
   private final ParsedCommands batch = new ParsedCommands();
   private final RespWriter writer = new RespWriter(RETAINED_OUTPUT_BYTES);
   private final StallDetector stallDetector;
+  private @Nullable TlsBuffers tlsBuffers;
   private long lastTickNanos;
+  private long tickedStallCount;
   private volatile boolean lagging;
 
   /** Starts the thread. The caller must shut {@link #getEventLoop} down. */
@@ -111,15 +118,24 @@ public final class IoThread {
     eventLoop.execute(() -> List.copyOf(connections).forEach(Connection::closeWhenIdle));
   }
 
+  TlsBuffers getTlsBuffers() {
+    if (tlsBuffers == null) {
+      tlsBuffers = new TlsBuffers();
+    }
+    return tlsBuffers;
+  }
+
   private void runTick() {
     long nowNanos = clock.getMonotonicNanos();
     stallDetector.observeTick(nowNanos);
     pollPacer.observeTick(nowNanos);
     lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
-    // Netty reports a closed channel in a later task, so the set does not change here.
-    for (Connection connection : connections) {
-      connection.runTick(nowNanos);
+    if (tickedStallCount != stallDetector.getStallCount()) {
+      tickedStallCount = stallDetector.getStallCount();
+      connections.forEach(Connection::requestTicks);
     }
+    // A tick reads no socket, so it adds nothing to the list.
+    tickedConnections.removeIf(connection -> !connection.runTick(nowNanos));
     lastTickNanos = clock.getMonotonicNanos();
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.server.io;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.currant.server.security.TlsSession;
 import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -48,6 +49,11 @@ final class SocketBatch {
     addReceive(socket, length);
   }
 
+  void addSend(Socket socket, MemorySegment source, int length) {
+    MemorySegment.copy(source, 0, buffer, offsets[sockets.size()], length);
+    addReceive(socket, length);
+  }
+
   /** Makes one system call for all sockets, or one for each if {@code ring} is null. */
   void transferBytes(@Nullable IoUring ring) {
     IoUring usedRing = sockets.size() > 1 ? ring : null;
@@ -84,6 +90,11 @@ final class SocketBatch {
   /** Copies the bytes that a socket received to the beginning of {@code target}. */
   void copyReceivedBytes(int index, byte[] target) {
     MemorySegment.copy(buffer, JAVA_BYTE, offsets[index], target, 0, results[index]);
+  }
+
+  /** As {@link #copyReceivedBytes} for TLS records; returns the length of their plaintext. */
+  int decryptReceivedBytes(int index, TlsSession session, TlsBuffers buffers, byte[] target) {
+    return buffers.decryptBytes(session, buffer, offsets[index], results[index], target);
   }
 
   /** Returns a view of the bytes that a socket did not accept. */

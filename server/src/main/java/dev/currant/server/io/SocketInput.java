@@ -1,14 +1,17 @@
 package dev.currant.server.io;
 
+import dev.currant.server.security.TlsSession;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Passes a socket's bytes and events to its {@link Connection}, from Netty's pipeline or from
  * {@link DirectIo}. Owned by the connection's I/O thread.
  */
-final class SocketInput extends ChannelInboundHandlerAdapter {
+final class SocketInput extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(SocketInput.class);
 
   private final Channel channel;
@@ -25,7 +28,10 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   private final Connection connection;
   private @Nullable Socket directSocket;
   private boolean directInputEnded;
-  private boolean encrypted;
+  private @Nullable TlsSession tlsSession;
+
+  /** Whether an earlier handler takes the socket's bytes, and reports the size of its reads. */
+  private boolean hasTlsHandler;
 
   SocketInput(Channel channel, IoThread thread, Connection connection) {
     this.channel = channel;
@@ -35,8 +41,16 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
 
   /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
   void expectEncryptedInput() {
-    encrypted = true;
+    hasTlsHandler = true;
     connection.getAbandonmentDetector().expectEncryptedInput();
+  }
+
+  /** Takes over {@code session}, and gets the socket's bytes from now on. */
+  void startTlsSession(TlsSession session) {
+    hasTlsHandler = false;
+    tlsSession = session;
+    connection.getOutput().setTlsSession(session);
+    startDirectIo();
   }
 
   boolean acceptsDirectInput() {
@@ -53,8 +67,14 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
     }
     connection.beginSocketRead();
     try {
-      receives.copyReceivedBytes(index, thread.inputBuffer);
-      connection.receiveInput(byteCount);
+      if (tlsSession == null) {
+        receives.copyReceivedBytes(index, thread.inputBuffer);
+        passInput(byteCount);
+      } else {
+        passInput(
+            receives.decryptReceivedBytes(
+                index, tlsSession, thread.getTlsBuffers(), thread.inputBuffer));
+      }
       connection.sendImmediateReplies();
       connection.observeSocketRead(byteCount);
     } catch (RuntimeException | Error failure) {
@@ -65,6 +85,7 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     thread.connections.add(connection);
+    connection.requestTicks();
   }
 
   @Override
@@ -74,6 +95,15 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
       thread.directIo.removeInput(directSocket, this);
     }
     connection.discardInput();
+    if (tlsSession != null) {
+      tlsSession.close();
+    }
+  }
+
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    connection.getOutput().sendClosingAlert();
+    var _ = context.close(promise);
   }
 
   @Override
@@ -85,10 +115,13 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
       while (data.isReadable()) {
         int length = Math.min(data.readableBytes(), IoThread.READ_BYTES);
         data.readBytes(thread.inputBuffer, 0, length);
-        connection.receiveInput(length);
+        passInput(
+            tlsSession == null
+                ? length
+                : thread.getTlsBuffers().decryptInPlace(tlsSession, thread.inputBuffer, length));
       }
       connection.sendImmediateReplies();
-      if (!encrypted) {
+      if (!hasTlsHandler) {
         connection.observeSocketRead(byteCount);
         startDirectIo();
       }
@@ -109,12 +142,21 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+    if (!(cause instanceof IOException
+        || (tlsSession != null && cause instanceof UncheckedIOException)
+        || cause instanceof DecoderException)) {
       LOG.error("closing the connection from {}", channel.remoteAddress(), cause);
     }
     // The writer is shared: another connection must not send this one's partial output.
     thread.getWriter().clearBytes();
     connection.closeImmediately();
+  }
+
+  /** {@code length} is 0 for an incomplete TLS record, or one without data. */
+  private void passInput(int length) {
+    if (length > 0) {
+      connection.receiveInput(length);
+    }
   }
 
   private void startDirectIo() {

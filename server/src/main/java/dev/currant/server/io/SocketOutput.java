@@ -1,6 +1,8 @@
 package dev.currant.server.io;
 
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.TlsSession;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -24,7 +26,9 @@ final class SocketOutput {
   private final Runnable progressListener;
   private final Runnable overflowListener;
   private final DirectIo directIo;
+  private final IoThread thread;
   private @Nullable Socket directSocket;
+  private @Nullable TlsSession tlsSession;
   private boolean sendQueued;
   private boolean hasLargeSendQueue;
   private long unsentBytes;
@@ -37,6 +41,7 @@ final class SocketOutput {
       Runnable progressListener,
       Runnable overflowListener) {
     this.channel = channel;
+    this.thread = thread;
     this.budget = thread.resources.bufferBudget;
     this.directIo = thread.directIo;
     this.largeSendQueues = thread.resources.largeSendQueues;
@@ -71,33 +76,94 @@ final class SocketOutput {
     directSocket = socket;
   }
 
+  /** From now on, {@link #sendBytes} encrypts. The caller closes {@code session}. */
+  void setTlsSession(TlsSession session) {
+    tlsSession = session;
+  }
+
   /** Sends and clears the bytes of {@code writer}. */
   void sendBytes(RespWriter writer) {
     int size = writer.getSize();
-    totalBytes += size;
     if (size > 0) {
+      totalBytes += size;
       beforeSendListener.run();
-    }
-    if (size > 0 && sendQueued) {
-      directIo.flushSends();
-    }
-    int offset = 0;
-    if (size > 0 && directSocket != null && unsentBytes == 0 && channel.isActive()) {
-      if (size < DirectIo.MAX_QUEUED_SEND_BYTES) {
-        sendQueued = true;
-        directIo.queueSend(this, directSocket, writer.getBuffer(), size);
-        offset = size;
+      if (tlsSession == null) {
+        sendPlaintext(writer.getBuffer(), size);
       } else {
-        offset = ArraySender.sendBytes(directSocket, writer.getBuffer(), size);
-        if (offset < size) {
-          enlargeSendQueue();
-        }
+        sendRecords(tlsSession, writer.getBuffer(), size);
+      }
+    }
+    writer.clearBytes();
+  }
+
+  /** Sends {@code bytes} as they are, even on a TLS connection. */
+  void sendRawBytes(byte[] bytes) {
+    if (bytes.length > 0) {
+      sendPlaintext(bytes, bytes.length);
+    }
+  }
+
+  /**
+   * Tells a TLS client that the close which follows is no truncation, unless replies are unsent.
+   */
+  void sendClosingAlert() {
+    if (tlsSession != null && !sendQueued && unsentBytes == 0 && channel.isActive()) {
+      var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(tlsSession.createClosingAlert()));
+    }
+  }
+
+  private void sendPlaintext(byte[] buffer, int size) {
+    Socket socket = prepareDirectSend();
+    int offset = 0;
+    if (socket != null && size < DirectIo.MAX_QUEUED_SEND_BYTES) {
+      directIo.reserveSend(size).addSend(socket, buffer, size);
+      commitSend();
+      return;
+    } else if (socket != null) {
+      offset = ArraySender.sendBytes(socket, buffer, size);
+      if (offset < size) {
+        enlargeSendQueue();
       }
     }
     for (; offset < size && channel.isActive(); offset += CHUNK_BYTES) {
-      writeChunk(ByteBuffer.wrap(writer.getBuffer(), offset, Math.min(CHUNK_BYTES, size - offset)));
+      writeChunk(ByteBuffer.wrap(buffer, offset, Math.min(CHUNK_BYTES, size - offset)));
     }
-    writer.clearBytes();
+  }
+
+  private void sendRecords(TlsSession session, byte[] buffer, int size) {
+    TlsBuffers buffers = thread.getTlsBuffers();
+    for (int offset = 0; offset < size; offset += TlsBuffers.MAX_PLAINTEXT_BYTES) {
+      Socket socket = prepareDirectSend();
+      if (!channel.isActive()) {
+        return;
+      }
+      int length = Math.min(TlsBuffers.MAX_PLAINTEXT_BYTES, size - offset);
+      if (socket == null) {
+        int recordBytes = buffers.encryptBytes(session, buffer, offset, length);
+        writeChunk(buffers.getRecords().asSlice(0, recordBytes).asByteBuffer());
+      } else {
+        SocketBatch sends = directIo.reserveSend(length + TlsSession.MAX_ENCRYPTION_EXCESS_BYTES);
+        int recordBytes = buffers.encryptBytes(session, buffer, offset, length);
+        sends.addSend(socket, buffers.getRecords(), recordBytes);
+        commitSend();
+      }
+    }
+    if (size >= DirectIo.MAX_QUEUED_SEND_BYTES && unsentBytes > 0 && directSocket != null) {
+      enlargeSendQueue();
+    }
+  }
+
+  /** Completes any queued send. Returns null if the next bytes must go through the pipeline. */
+  private @Nullable Socket prepareDirectSend() {
+    if (sendQueued) {
+      directIo.flushSends();
+    }
+    return unsentBytes == 0 && channel.isActive() ? directSocket : null;
+  }
+
+  private void commitSend() {
+    sendQueued = true;
+    directIo.commitSend(this);
   }
 
   /** Leaves to Netty what the socket did not accept; Netty then also meets the socket's error. */

@@ -10,12 +10,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslClientHelloHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.security.GeneralSecurityException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells plaintext clients, TLS clients and forwarding nodes apart on the client port, by the first
- * byte and the ClientHello. It leaves the pipeline of a plaintext connection. Owned by the I/O
- * thread.
+ * byte and the ClientHello. It leaves the pipeline of a client's connection, which then takes
+ * {@link DirectIo}. Owned by the I/O thread.
  */
 final class TlsDetector extends ChannelInboundHandlerAdapter {
   private static final byte TLS_HANDSHAKE_RECORD = 0x16;
@@ -74,30 +75,44 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    protected void onLookupComplete(ChannelHandlerContext context, Future<Boolean> isPeer) {
+    protected void onLookupComplete(ChannelHandlerContext context, Future<Boolean> isPeer)
+        throws GeneralSecurityException {
       ClientTls clientTls = tls.clientTls();
-      SslHandler handler;
       if (!isPeer.isSuccess()) {
         var _ = context.close();
-        return;
       } else if (clientTls == null || isPeer.getNow()) {
-        SslHandler peerHandler = tls.peerTls().createForwardingServer();
-        handler = peerHandler;
-        var _ =
-            handler
-                .handshakeFuture()
-                .addListener(
-                    handshake -> {
-                      if (handshake.isSuccess()) {
-                        tls.authenticateNode(connection, peerHandler.engine().getSession());
-                      } else {
-                        connection.reportRefusal();
-                      }
-                    });
+        context.pipeline().replace(this, null, createPeerHandler());
       } else {
-        handler = clientTls.createHandler(context.alloc(), tls.clientHandshakeExecutor());
+        context.pipeline().replace(this, null, createClientHandshake(context, clientTls));
       }
-      context.pipeline().replace(this, null, handler);
+    }
+
+    private SslHandler createPeerHandler() {
+      SslHandler handler = tls.peerTls().createForwardingServer();
+      var _ =
+          handler
+              .handshakeFuture()
+              .addListener(
+                  handshake -> {
+                    if (handshake.isSuccess()) {
+                      tls.authenticateNode(connection, handler.engine().getSession());
+                    } else {
+                      connection.reportRefusal();
+                    }
+                  });
+      return handler;
+    }
+
+    private TlsHandshake createClientHandshake(ChannelHandlerContext context, ClientTls clientTls)
+        throws GeneralSecurityException {
+      return new TlsHandshake(
+          clientTls.createSession(),
+          tls.clientHandshakeExecutor(),
+          connection.getOutput(),
+          session -> {
+            context.pipeline().remove(TlsDetector.this);
+            input.startTlsSession(session);
+          });
     }
   }
 }

@@ -4,11 +4,6 @@ import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,7 +11,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,22 +19,12 @@ import org.slf4j.LoggerFactory;
 public final class ClientTls {
   private static final Logger LOG = LoggerFactory.getLogger(ClientTls.class);
 
-  private final SslContext context;
+  private final TlsContext context;
   private final Instant expiry;
   private final boolean required;
 
-  private ClientTls(TlsIdentity identity, boolean required) throws IOException {
-    this.context =
-        SslContextBuilder.forServer(identity.key(), identity.chain())
-            .sslProvider(SslProvider.JDK)
-            .protocols("TLSv1.3", "TLSv1.2")
-            .ciphers(
-                List.of(
-                    "TLS_AES_128_GCM_SHA256",
-                    "TLS_AES_256_GCM_SHA384",
-                    "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
-                    "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"))
-            .build();
+  private ClientTls(TlsIdentity identity, boolean required) throws GeneralSecurityException {
+    this.context = new TlsContext(identity);
     this.expiry = identity.chain().getFirst().getNotAfter().toInstant();
     this.required = required;
     if (expiry.isBefore(Instant.now())) {
@@ -75,9 +59,9 @@ public final class ClientTls {
     }
   }
 
-  /** {@code handshakeExecutor} keeps public-key operations off the event loops. */
-  public SslHandler createHandler(ByteBufAllocator allocator, Executor handshakeExecutor) {
-    return context.newHandler(allocator, handshakeExecutor);
+  /** The caller must close the result. */
+  public TlsSession createSession() throws GeneralSecurityException {
+    return new TlsSession(context);
   }
 
   public boolean isRequired() {
