@@ -16,6 +16,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Routing around a slow node](slow-nodes.md)
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
+- [What Currant adds to a bare round trip](client-delays.md)
 - [Machines that stall](stalled-machines.md)
 - [The Java client on an injected platform](client-platform.md)
 - [The real Java client in the simulation](client-simulation.md)
