@@ -22,6 +22,8 @@ import picocli.CommandLine.Parameters;
       ClusterReplaceNodeCommand.class,
       ClusterAddReadReplicaCommand.class,
       ClusterRemoveReadReplicaCommand.class,
+      ClusterAddReadingRegionCommand.class,
+      ClusterRemoveReadingRegionCommand.class,
       ClusterSecretsCommand.class,
       ClusterRotateCommand.class
     })

@@ -46,6 +46,13 @@ final class ClusterStartCommand implements Callable<Integer> {
   private @Nullable Integer regionCount;
 
   @Option(
+      names = "--empty-regions",
+      paramLabel = "E",
+      description =
+          "Further regions without nodes, for 'cluster add-reading-region'. --rtt-ms includes them. Default: as before in D, or 0.")
+  private @Nullable Integer emptyRegionCount;
+
+  @Option(
       names = "--rtt-ms",
       split = ",",
       paramLabel = "MS",
@@ -76,7 +83,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     output.printf("%d nodes serve. Clients connect to:%n", cluster.getAllNodes().size());
     for (String region : cluster.getSpec().listRegions()) {
-      output.printf("  region %s: %s%n", region, cluster.getSeedAddresses(region).getFirst());
+      cluster.getSeedAddresses(region).stream()
+          .findFirst()
+          .ifPresent(address -> output.printf("  region %s: %s%n", region, address));
     }
     return ExitCode.OK;
   }
@@ -93,17 +102,23 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (readReplicaCount != null) {
       spec = spec.withReadReplicaCount(readReplicaCount);
     }
-    return spec.withRttMs(selectRttMs(spec.settings(), previous))
+    int emptyCount = Objects.requireNonNullElse(emptyRegionCount, previous.emptyRegionCount());
+    return spec.withRttMs(selectRttMs(spec.settings(), previous, emptyCount))
+        .withEmptyRegionCount(emptyCount)
         .withLinks(linkOptions::applyOptions)
         .withShardCount(Objects.requireNonNullElse(shardCount, previous.shardCount()))
         .withBasePort(Objects.requireNonNullElse(basePort, previous.basePort()));
   }
 
-  private List<Double> selectRttMs(Map<String, String> validSettings, ClusterSpec previous) {
+  private List<Double> selectRttMs(
+      Map<String, String> validSettings, ClusterSpec previous, int emptyCount) {
     String replicaCount = validSettings.getOrDefault(Setting.REPLICA_COUNT.getName(), "auto");
     Integer count = regionCount;
     if (count == null && !replicaCount.equalsIgnoreCase("auto")) {
       count = Integer.valueOf(replicaCount);
+    }
+    if (emptyCount > 0) {
+      count = Objects.requireNonNullElse(count, previous.listVotingRegions().size()) + emptyCount;
     }
     boolean hasDefaultRegions = previous.listRegions().equals(ClusterSpec.DEFAULT.listRegions());
     List<LinkSettings> defaultLinks = (hasDefaultRegions ? ClusterSpec.DEFAULT : previous).links();

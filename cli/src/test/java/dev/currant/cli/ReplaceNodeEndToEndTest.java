@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
+import dev.currant.client.Update;
 import dev.currant.cluster.process.JvmProcess;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.history.HistoryReport;
+import dev.currant.protocol.ReadPath;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.metrics.InfoValues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +137,46 @@ class ReplaceNodeEndToEndTest {
   }
 
   @Test
+  void addsAndRemovesReadingRegionUnderLoad() throws Exception {
+    try (TestCluster ports = new TestCluster(Files.createDirectory(directory.resolve("ports")))) {
+      installCluster(ports.getBasePort());
+      assertThat(changeReadingRegion("add-reading-region", "--hosts=127.0.0.1").assertSuccess())
+          .startsWith("tokyo-0-r1 127.0.0.1 ");
+      installNode("tokyo-0-r1");
+      waitUntilAllServe();
+      CurrantClient client = connectClient("tokyo-0-r1");
+      try (RecordedTraffic traffic = new RecordedTraffic(List.of(client, connectClient("b0")))) {
+        assertThat(client.getRegion()).isEqualTo("tokyo");
+        awaitWrites(traffic);
+        assertThat(InfoValues.parseReadReplicas(probeNode("b0").info()))
+            .containsOnlyKeys("tokyo-r1");
+
+        processes.get("a0").killProcess();
+        awaitWrites(traffic);
+        Address address = getAddress("tokyo-0-r1");
+        assertThat(NodeProbe.requestLine(address, findCredentials(), "INCR", "visits"))
+            .isEqualTo(":1");
+        assertThat(NodeProbe.requestLine(address, findCredentials(), "STRLEN", "visits"))
+            .isEqualTo(":1");
+        assertThat(client.update("visits", Update.incrementValue(1)).value()).isEqualTo(2);
+        waitUntil(() -> client.get("visits").getPath() == ReadPath.WATERMARK);
+        assertThat(Long.parseLong(probeNode("tokyo-0-r1").info().get("reads_watermark")))
+            .isPositive();
+
+        // a0 misses the removal. The client stays in the region, and reads from the voters.
+        changeReadingRegion("remove-reading-region").assertSuccess();
+        awaitExit("tokyo-0-r1", "read replica tokyo-0-r1 was removed");
+        startNode("a0");
+        waitUntilAllServe();
+        waitUntil(() -> InfoValues.parseReadReplicas(probeNode("a0").info()).isEmpty());
+        awaitWrites(traffic);
+        assertThat(traffic.checkHistory().findBrokenVerdicts()).isEmpty();
+        assertThat(traffic.readFailures).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void addsAndRemovesShardUnderLoad() throws Exception {
     try (TestCluster ports =
             TestCluster.createWithReshardPorts(Files.createDirectory(directory.resolve("ports")));
@@ -170,6 +213,12 @@ class ReplaceNodeEndToEndTest {
         assertThat(traffic.readFailures).isEmpty();
       }
     }
+  }
+
+  private CommandResult changeReadingRegion(String subcommand, String... options) {
+    Stream<Object> command =
+        Stream.of("cluster", subcommand, "tokyo", "--topology", getTopologyFile());
+    return CommandResult.runCommand(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   private CommandResult reshardCluster(String... options) {

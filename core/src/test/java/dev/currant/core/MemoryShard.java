@@ -129,6 +129,7 @@ final class MemoryShard implements Clock {
     ReplicaConfig base = ReplicaConfig.createDefault(index, ackHold);
     return new ReplicaConfig(
         index,
+        /* isInReadingRegion= */ false,
         3,
         writeQuorum,
         3,

@@ -34,10 +34,10 @@ public final class DeployedShardHosts implements ShardHosts {
 
   @Override
   public List<Topology.Node> planNodes(Topology topology, int shardCount) {
-    if (!topology.regions().containsAll(hostsByRegion.keySet())) {
+    if (!topology.listAllRegions().containsAll(hostsByRegion.keySet())) {
       throw new IllegalArgumentException(
           "--region names %s; the regions are %s"
-              .formatted(hostsByRegion.keySet(), topology.regions()));
+              .formatted(hostsByRegion.keySet(), topology.listAllRegions()));
     }
     if (shardCount <= topology.shards().size()) {
       hostsByRegion.forEach((region, hosts) -> requireKnownHosts(topology, region, hosts));
@@ -45,7 +45,7 @@ public final class DeployedShardHosts implements ShardHosts {
     }
     Set<Address> usedAddresses = Deployment.collectAddresses(topology.listAllNodes());
     List<Topology.Node> nodes = new ArrayList<>();
-    for (String region : topology.regions()) {
+    for (String region : topology.listAllRegions()) {
       TopologyPublisher.requireClusterSecret(readTemplate(topology, region));
       List<Topology.Position> positions =
           topology.listAddedPositions(shardCount).stream()
@@ -57,7 +57,7 @@ public final class DeployedShardHosts implements ShardHosts {
             "--region %s has %d hosts; it needs %d, one per added node, those of the voters first"
                 .formatted(region, hosts.size(), positions.size()));
       }
-      int defaultPort = topology.getReplica(0, region).getAddress(region).port();
+      int defaultPort = Deployment.getDefaultPort(topology, 0, region);
       for (int index = 0; index < hosts.size(); index++) {
         Topology.Position position = positions.get(index);
         Address address = Deployment.reserveAddress(hosts.get(index), defaultPort, usedAddresses);
@@ -92,7 +92,11 @@ public final class DeployedShardHosts implements ShardHosts {
   }
 
   private NodeSettings readTemplate(Topology topology, String region) {
-    return NodeSettings.readSettings(files.getSettingsFile(topology.getReplica(0, region).id()));
+    Topology.Node template =
+        topology.listRegionMembers(0, region).stream()
+            .findFirst()
+            .orElse(topology.getReplicas(0).getFirst());
+    return NodeSettings.readSettings(files.getSettingsFile(template.id()));
   }
 
   /** A removed node's data directory may still exist under its id. */

@@ -125,30 +125,42 @@ public final class Deployment {
         UUID.randomUUID().toString(),
         1,
         List.copyOf(hostsByRegion.keySet()),
+        /* readingRegions= */ List.of(),
         Topology.createEvenShards(shardCount),
         nodes.stream().filter(node -> !node.isReadReplica()).toList(),
         nodes.stream().filter(Topology.Node::isReadReplica).toList(),
         ReshardState.INITIAL);
   }
 
-  /** Creates a node for the next version of {@code topology}. The default port is the voter's. */
+  /**
+   * Creates a node that joins {@code topology} in {@code joinedVersion}. The default port is the
+   * voter's.
+   */
   static Topology.Node createJoiningNode(
-      Topology topology, String nodeId, Topology.Position position, String hostText) {
+      Topology topology,
+      String nodeId,
+      Topology.Position position,
+      String hostText,
+      long joinedVersion) {
     Set<Address> usedAddresses =
         collectAddresses(
             topology.listAllNodes().stream()
                 .filter(node -> !node.getPosition().equals(position))
                 .toList());
-    int defaultPort =
-        topology
-            .getReplica(position.shard(), position.region())
-            .getAddress(position.region())
-            .port();
+    int defaultPort = getDefaultPort(topology, position.shard(), position.region());
     return createNode(
-        nodeId,
-        position,
-        reserveAddress(hostText, defaultPort, usedAddresses),
-        topology.topologyVersion() + 1);
+        nodeId, position, reserveAddress(hostText, defaultPort, usedAddresses), joinedVersion);
+  }
+
+  /**
+   * Returns the port of the shard's voter in {@code region}, or for a reading region in the first
+   * region.
+   */
+  static int getDefaultPort(Topology topology, int shardIndex, String region) {
+    Topology.Node voter =
+        topology.getReplica(
+            shardIndex, topology.hasVoters(region) ? region : topology.regions().getFirst());
+    return voter.getAddress(voter.region()).port();
   }
 
   /** Returns a mutable set of the client and peer addresses of {@code nodes}. */

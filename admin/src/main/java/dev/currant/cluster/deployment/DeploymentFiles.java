@@ -31,13 +31,22 @@ record DeploymentFiles(Path topologyFile) {
   TopologyChange publishNode(
       Topology topology, Topology.Node node, NodeSettings template, TopologyPublisher publisher)
       throws IOException {
-    Topology changed = topology.putNode(node);
-    Path settingsFile = getSettingsFile(node.id());
-    writeSettings(node, assignMetricsPort(template, changed, node));
+    return publishNodes(topology.putNode(node), Map.of(node, template), publisher).getFirst();
+  }
+
+  /** As {@link #publishNode}, for the new nodes of {@code changed}. */
+  List<TopologyChange> publishNodes(
+      Topology changed, Map<Topology.Node, NodeSettings> templates, TopologyPublisher publisher)
+      throws IOException {
+    for (Map.Entry<Topology.Node, NodeSettings> entry : templates.entrySet()) {
+      writeSettings(entry.getKey(), assignMetricsPort(entry.getValue(), changed, entry.getKey()));
+    }
     TopologyFile.writeTopology(changed, topologyFile);
     Map<String, String> failures = publisher.publishTopology(changed);
-    failures.remove(node.id());
-    return new TopologyChange(node, settingsFile, failures);
+    templates.keySet().forEach(node -> failures.remove(node.id()));
+    return templates.keySet().stream()
+        .map(node -> new TopologyChange(node, getSettingsFile(node.id()), failures))
+        .toList();
   }
 
   void writeSettings(Topology.Node node, NodeSettings template) throws IOException {

@@ -65,7 +65,8 @@ public final class NodeReplacement {
       String newId =
           VERSION_SUFFIX.matcher(nodeId).replaceFirst("") + ".v" + (topology.topologyVersion() + 1);
       Topology.Node newNode =
-          Deployment.createJoiningNode(topology, newId, oldNode.getPosition(), hostText);
+          Deployment.createJoiningNode(
+              topology, newId, oldNode.getPosition(), hostText, topology.topologyVersion() + 1);
       return new DeploymentFiles(topologyFile)
           .publishNode(topology, newNode, oldConfig.getSettings(), publisher);
     }

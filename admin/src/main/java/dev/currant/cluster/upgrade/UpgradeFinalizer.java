@@ -65,6 +65,21 @@ public record UpgradeFinalizer(Topology topology, ClientCredentials credentials)
     return new Result(previousLevel, level);
   }
 
+  /**
+   * Throws unless the cluster has reached {@code level}. One member that uses it proves that all
+   * have stored it.
+   *
+   * @param feature the subject of the error message
+   */
+  public void requireLevel(int level, String feature) throws IOException {
+    if (listLevels(sendLevels(topology.nodes(), 0, 0), LevelReport::currentLevel)
+        .noneMatch(current -> current >= level)) {
+      throw new IOException(
+          "%s needs feature level %d, which no voter reports; upgrade every node, and run 'cluster finalize-upgrade'"
+              .formatted(feature, level));
+    }
+  }
+
   /** Raises a cluster without data to the highest level that all members support, if all reply. */
   public boolean tryRaiseToCommonLevel() throws IOException {
     List<Reply> replies = sendLevels(topology.listAllNodes(), 0, 0);

@@ -79,13 +79,13 @@ public final class Deployment implements AutoCloseable {
     Topology topology = TopologyFile.readTopology(topologyFile);
     ClusterSpec spec = scenario.cluster();
     if (topology.shards().size() != spec.shardCount()
-        || topology.regions().size() != spec.listRegions().size()) {
+        || topology.listAllRegions().size() != spec.listRegions().size()) {
       throw new IllegalArgumentException(
           "%s has %d shards in %d regions, but the scenario has %d in %d; pass --shards or --rtt-ms"
               .formatted(
                   topologyFile,
                   topology.shards().size(),
-                  topology.regions().size(),
+                  topology.listAllRegions().size(),
                   spec.shardCount(),
                   spec.listRegions().size()));
     }

@@ -6,6 +6,7 @@ import dev.currant.protocol.Limits;
  * The settings of one replica.
  *
  * @param replicaIndex the member id: from 0 to N-1 for a voter, and higher for a read replica
+ * @param isInReadingRegion whether this is a read replica in a region without a voter
  * @param replicaCount N, the number of voters
  * @param writeQuorum W
  * @param answeringNodeCount the nodes of the cluster that estimate reads, and so share one error
@@ -25,6 +26,7 @@ import dev.currant.protocol.Limits;
  */
 public record ReplicaConfig(
     int replicaIndex,
+    boolean isInReadingRegion,
     int replicaCount,
     int writeQuorum,
     int answeringNodeCount,
@@ -73,6 +75,7 @@ public record ReplicaConfig(
   public static ReplicaConfig createDefault(int replicaIndex, AckHold ackHold) {
     return new ReplicaConfig(
         replicaIndex,
+        /* isInReadingRegion= */ false,
         /* replicaCount= */ 3,
         /* writeQuorum= */ 2,
         /* answeringNodeCount= */ 3,

@@ -32,6 +32,7 @@ final class Reachability {
     roundTripNanos = peers.getQuorumRoundTripNanos();
     regionVoterReachable =
         local.config.isReadReplica()
+            && !local.config.isInReadingRegion()
             && peers
                 .getPeer(local.config.replicaIndex() % local.config.replicaCount())
                 .isReachableVoter(nowNanos);

@@ -77,9 +77,10 @@ final class ClusterCommands {
     }
     String viewerRegion =
         arguments.getCount() > 1 ? arguments.getText(1) : config.getNode().region();
-    if (!topology.regions().contains(viewerRegion)) {
+    if (!topology.listAllRegions().contains(viewerRegion)) {
       throw new CommandException(
-          "region is %s; the regions are %s".formatted(arguments.quoteText(1), topology.regions()));
+          "region is %s; the regions are %s"
+              .formatted(arguments.quoteText(1), topology.listAllRegions()));
     }
     writer.writeArrayHeader(5);
     writer.writeBulk(topology.clusterId());

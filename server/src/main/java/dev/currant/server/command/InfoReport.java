@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The text of {@code INFO}: {@code name:value} lines under section headings. */
 public final class InfoReport {
@@ -106,6 +107,16 @@ public final class InfoReport {
     SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
     fields.put("moving_slots", move == null ? 0 : move.slots().cardinality());
     fields.put("regions", String.join(",", config.getTopology().regions()));
+    Topology topology = config.getTopology();
+    fields.put(
+        "read_replica_names",
+        topology.listMembers(config.getNode().shard()).stream()
+            .filter(Topology.Node::isReadReplica)
+            .map(
+                node ->
+                    "%d=%s-r%d"
+                        .formatted(topology.getMemberId(node), node.region(), node.copyIndex()))
+            .collect(Collectors.joining(",")));
   }
 
   private void addClientsSection(ClientResources resources) {

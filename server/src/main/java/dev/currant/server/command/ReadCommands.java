@@ -75,8 +75,8 @@ final class ReadCommands {
     if (settings.recordsForwardedVersions()) {
       session.agedClock.prepareRead(settings);
     }
-    if (settings.options.tokenless && !format.hasMetadata()) {
-      // An estimate can go backwards, and this command has neither a token nor a CONFIDENCE.
+    if (settings.options.tokenless && dispatcher.reads.isPlainRead(settings, format)) {
+      // An estimate can go backwards, and this command has no token.
       settings.refuseEstimates();
     }
     ReplyQueue replies = session.connection.getReplies();

@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * The replies of {@code CLUSTER}. They list only this region's nodes, so that Redis Cluster clients
- * stay in their region. A shard's primary is its healthiest copy, and among equals the voter.
- * Immutable.
+ * stay in their region. If a reading region lacks a shard, they list its voters instead. A shard's
+ * primary is its healthiest copy, and among equals the voter. Immutable.
  */
 final class SlotDiscovery {
   private static final int REDIS_NODE_ID_BYTES = 20;
@@ -39,10 +39,17 @@ final class SlotDiscovery {
     this.topology = config.getTopology();
     this.localNode = config.getNode();
     this.healthById = healthById;
+    Set<Integer> localShards =
+        topology.listAllNodes().stream()
+            .filter(this::isLocal)
+            .map(Node::shard)
+            .collect(Collectors.toSet());
     this.shardCopies =
         List.copyOf(
             topology.listAllNodes().stream()
-                .filter(node -> node.region().equals(localNode.region()))
+                .filter(
+                    node ->
+                        localShards.contains(node.shard()) ? isLocal(node) : !node.isReadReplica())
                 .filter(node -> topology.hasSlots(node.shard()) || node.equals(localNode))
                 .sorted(Comparator.comparing(this::getHealth))
                 .collect(Collectors.groupingBy(Node::shard, TreeMap::new, Collectors.toList()))
@@ -59,7 +66,7 @@ final class SlotDiscovery {
         writeRange(writer, range);
         for (Node node : listedCopies) {
           writer.writeArrayHeader(3);
-          writeAddress(writer, node.getAddress(node.region()));
+          writeAddress(writer, node.getAddress(localNode.region()));
           writer.writeBulk(computeRedisId(topology, node));
         }
       }
@@ -76,7 +83,7 @@ final class SlotDiscovery {
       writer.writeBulk("nodes");
       writer.writeArrayHeader(copies.size());
       for (Node node : copies) {
-        Address address = node.getAddress(node.region());
+        Address address = node.getAddress(localNode.region());
         writer.writeMapHeader(7);
         List.of("id", computeRedisId(topology, node), "port").forEach(writer::writeBulk);
         writer.writeInteger(address.port());
@@ -95,7 +102,7 @@ final class SlotDiscovery {
     for (List<Node> copies : shardCopies) {
       for (Node node : copies) {
         boolean isPrimary = node.equals(copies.getFirst());
-        Address address = node.getAddress(node.region());
+        Address address = node.getAddress(localNode.region());
         text.append(computeRedisId(topology, node)).append(' ').append(address.host()).append(':');
         text.append(address.port()).append('@').append(node.getPeerAddress(node.region()).port());
         text.append(node.equals(localNode) ? " myself," : " ")
@@ -162,6 +169,10 @@ final class SlotDiscovery {
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("every Java platform has SHA-256", exception);
     }
+  }
+
+  private boolean isLocal(Node node) {
+    return node.region().equals(localNode.region());
   }
 
   private NodeHealth getHealth(Node node) {

@@ -136,6 +136,7 @@ public final class NodeConfig {
 
     return new ReplicaConfig(
         topology.getMemberId(node),
+        !topology.hasVoters(node.region()),
         replicaCount,
         getWriteQuorum(),
         topology.countAnsweringNodes(),

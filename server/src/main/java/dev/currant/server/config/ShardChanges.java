@@ -33,6 +33,7 @@ final class ShardChanges {
         topology.clusterId(),
         topology.topologyVersion() + 1,
         topology.regions(),
+        topology.readingRegions(),
         Stream.concat(
                 topology.shards().stream(),
                 Stream.generate(() -> new Shard(List.of(), step.number())))
@@ -61,6 +62,7 @@ final class ShardChanges {
         topology.clusterId(),
         topology.topologyVersion() + 1,
         topology.regions(),
+        topology.readingRegions(),
         shards,
         topology.nodes(),
         topology.readReplicaEntries(),
@@ -93,6 +95,7 @@ final class ShardChanges {
         topology.clusterId(),
         Math.max(topology.topologyVersion(), later.topologyVersion()),
         topology.regions(),
+        topology.readingRegions(),
         later.shards(),
         selectNodes(topology, later, Topology::nodes),
         selectNodes(topology, later, Topology::readReplicaEntries),

@@ -15,11 +15,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a cluster: every shard has exactly one voter in every region, and optionally read
- * replicas. Immutable and valid; the constructor throws {@link ConfigException} otherwise. {@link
- * TopologyFile} has the JSON form.
+ * The layout of a cluster: every shard has exactly one voter in each of {@code regions}, and
+ * optionally read replicas, which may also be in {@link ReadingRegions}. Immutable and valid; the
+ * constructor throws {@link ConfigException} otherwise. {@link TopologyFile} has the JSON form.
  *
  * @param regions region names; a voter's index is its region's index
+ * @param readingRegions every region without a voter that was declared or has had a read replica
  * @param nodes the voters
  * @param readReplicaEntries the read replicas, and the last removed one of each vacant position
  */
@@ -27,6 +28,7 @@ public record Topology(
     String clusterId,
     long topologyVersion,
     List<String> regions,
+    List<String> readingRegions,
     List<Shard> shards,
     List<Node> nodes,
     List<Node> readReplicaEntries,
@@ -96,7 +98,8 @@ public record Topology(
    * @param peerAddresses for replication; the port number serves both UDP and TCP
    * @param joinedVersion the topology version in which this node was added or replaced another, or
    *     0
-   * @param copyIndex 0 for a voter; from 1 for the read replicas of its shard and region
+   * @param copyIndex 0 for a voter; from 1 for the read replicas of its shard and region. All
+   *     reading regions share one range.
    * @param removedVersion the topology version in which this read replica was removed, or 0
    */
   public record Node(
@@ -184,6 +187,7 @@ public record Topology(
 
   public Topology {
     regions = List.copyOf(regions);
+    readingRegions = ReadingRegions.collectNames(regions, readingRegions, readReplicaEntries);
     shards = List.copyOf(shards);
     nodes = List.copyOf(nodes);
     readReplicaEntries =
@@ -194,7 +198,7 @@ public record Topology(
                     .thenComparing(Node::region))
             .toList();
     TopologyValidator.validateTopology(
-        clusterId, topologyVersion, regions, shards, nodes, readReplicaEntries);
+        clusterId, topologyVersion, regions, readingRegions, shards, nodes, readReplicaEntries);
     TopologyValidator.validateResharding(resharding, shards);
   }
 
@@ -205,7 +209,15 @@ public record Topology(
       List<String> regions,
       List<Shard> shards,
       List<Node> nodes) {
-    this(clusterId, topologyVersion, regions, shards, nodes, List.of(), ReshardState.INITIAL);
+    this(
+        clusterId,
+        topologyVersion,
+        regions,
+        List.of(),
+        shards,
+        nodes,
+        List.of(),
+        ReshardState.INITIAL);
   }
 
   /** Splits all slots into {@code shardCount} consecutive ranges of nearly equal size. */
@@ -235,12 +247,41 @@ public record Topology(
 
   /** Returns the number of a node within its shard. A voter's is the index of its region. */
   public int getMemberId(Node node) {
-    return node.copyIndex() * regions.size() + regions.indexOf(node.region());
+    return computeMemberId(regions, node.getPosition());
+  }
+
+  static int computeMemberId(List<String> regions, Position position) {
+    int regionIndex = regions.indexOf(position.region());
+    return regionIndex >= 0
+        ? position.copyIndex() * regions.size() + regionIndex
+        : (1 + MAX_COPY_INDEX) * regions.size() + position.copyIndex() - 1;
+  }
+
+  /** Returns whether {@code node} and a node at {@code position} would be the same member. */
+  private boolean occupiesPosition(Node node, Position position) {
+    return node.shard() == position.shard()
+        && getMemberId(node) == computeMemberId(regions, position);
+  }
+
+  public boolean hasVoters(String region) {
+    return regions.contains(region);
+  }
+
+  /** Returns the regions with voters, then the reading regions. */
+  public List<String> listAllRegions() {
+    return Stream.concat(regions.stream(), readingRegions.stream()).toList();
+  }
+
+  /**
+   * Returns the voter of a shard in {@code region} if there is one, then its read replicas there.
+   */
+  public List<Node> listRegionMembers(int shardIndex, String region) {
+    return listMembers(shardIndex).stream().filter(node -> node.region().equals(region)).toList();
   }
 
   /** Returns the exclusive upper bound of member ids. */
   public int getMemberIdCount() {
-    return (1 + MAX_COPY_INDEX) * regions.size();
+    return (1 + MAX_COPY_INDEX) * regions.size() + ReadingRegions.MAX_COPY_INDEX;
   }
 
   /** Returns, by member id, the nodes that {@code node} exchanges streams with. */
@@ -282,10 +323,13 @@ public record Topology(
     return getReplicas(shardIndex).get(regions.indexOf(region));
   }
 
-  /** Returns the node at {@code position}, which may be a removed one, or null. */
+  /**
+   * Returns the node with the shard and member id of {@code position}, which may be a removed one,
+   * or null.
+   */
   public @Nullable Node findEntry(Position position) {
     return streamEntries()
-        .filter(node -> node.getPosition().equals(position))
+        .filter(node -> occupiesPosition(node, position))
         .findFirst()
         .orElse(null);
   }
@@ -302,16 +346,27 @@ public record Topology(
   /** Returns a vacant position for a read replica in the shard and region of a node. */
   public Position getFreePosition(String nodeId) {
     Node node = getNode(nodeId);
+    if (!hasVoters(node.region())) {
+      return ReadingRegions.selectFreePosition(this, node.shard(), node.region());
+    }
     for (int copyIndex = 1; copyIndex <= MAX_COPY_INDEX; copyIndex++) {
       Position position = new Position(node.shard(), node.region(), copyIndex);
-      Node entry = findEntry(position);
-      if (entry == null || entry.removedVersion() > 0) {
+      if (isVacant(position)) {
         return position;
       }
     }
-    throw new ConfigException(
+    throw createCopyLimitError(node.shard(), node.region());
+  }
+
+  boolean isVacant(Position position) {
+    Node entry = findEntry(position);
+    return entry == null || entry.removedVersion() > 0;
+  }
+
+  static ConfigException createCopyLimitError(int shardIndex, String region) {
+    return new ConfigException(
         "shard %d has %d read replicas in region '%s', which is the limit"
-            .formatted(node.shard(), MAX_COPY_INDEX, node.region()));
+            .formatted(shardIndex, MAX_COPY_INDEX, region));
   }
 
   /**
@@ -389,16 +444,24 @@ public record Topology(
     return raised.equals(resharding)
         ? this
         : new Topology(
-            clusterId, topologyVersion, regions, shards, nodes, readReplicaEntries, raised);
+            clusterId,
+            topologyVersion,
+            regions,
+            readingRegions,
+            shards,
+            nodes,
+            readReplicaEntries,
+            raised);
   }
 
   /** Returns this topology with {@code entry} instead of any other at its position. */
   public Topology putNode(Node entry) {
-    Predicate<Node> isReplaced = node -> node.getPosition().equals(entry.getPosition());
+    Predicate<Node> isReplaced = node -> occupiesPosition(node, entry.getPosition());
     return new Topology(
         clusterId,
         Math.max(topologyVersion, entry.getChangeVersion()),
         regions,
+        readingRegions,
         shards,
         nodes.stream().map(node -> isReplaced.test(node) ? entry : node).toList(),
         Stream.concat(
@@ -415,7 +478,27 @@ public record Topology(
       throw new ConfigException(
           "node %s is a voter, which can be replaced but not removed".formatted(nodeId));
     }
+    if (listRegionMembers(node.shard(), node.region()).size() == 1) {
+      throw new ConfigException(
+          "node %s is the only copy of shard %d in reading region '%s'; add another first, or run 'cluster remove-reading-region'"
+              .formatted(nodeId, node.shard(), node.region()));
+    }
     return putNode(node.withRemovedVersion(topologyVersion + 1));
+  }
+
+  /** Returns this topology with {@code names} among its reading regions. */
+  public Topology declareReadingRegions(List<String> names) {
+    return readingRegions.containsAll(names)
+        ? this
+        : new Topology(
+            clusterId,
+            topologyVersion,
+            regions,
+            Stream.concat(readingRegions.stream(), names.stream()).toList(),
+            shards,
+            nodes,
+            readReplicaEntries,
+            resharding);
   }
 
   /**
@@ -431,7 +514,8 @@ public record Topology(
     if (!hasSameOrigin(other)) {
       throw new ConfigException("the topologies differ in cluster_id, regions or shards");
     }
-    Topology merged = ShardChanges.mergeResharding(this, other);
+    Topology merged =
+        ShardChanges.mergeResharding(declareReadingRegions(other.readingRegions), other);
     for (Node node : other.listChangedEntries()) {
       Node counterpart = merged.findEntry(node.getPosition());
       if (nodeFilter.test(node)
@@ -441,14 +525,6 @@ public record Topology(
       }
     }
     return merged;
-  }
-
-  /** Returns the voters of a region in shard order. */
-  public List<Node> getRegionNodes(String region) {
-    return nodes.stream()
-        .filter(node -> node.region().equals(region))
-        .sorted(Comparator.comparingInt(Node::shard))
-        .toList();
   }
 
   /** Returns a table from each slot to the index of its shard. */

@@ -83,6 +83,7 @@ public final class TopologyFile {
     root.put("cluster_id", topology.clusterId());
     root.put("topology_version", topology.topologyVersion());
     topology.regions().forEach(root.putArray("regions")::add);
+    topology.readingRegions().forEach(name -> root.withArrayProperty("reading_regions").add(name));
     ArrayNode shards = root.putArray("shards");
     for (Shard shard : topology.shards()) {
       ObjectNode json = shards.addObject();
@@ -135,18 +136,35 @@ public final class TopologyFile {
     }
     JsonNode readReplicas = removeField(json, "read_replicas");
     JsonNode resharding = removeField(json, "resharding");
+    JsonNode readingRegions = removeField(json, "reading_regions");
+    List<String> declaredNames =
+        readingRegions == null ? List.of() : parseRegions(readingRegions, "reading_regions");
     requireFields(
         json, "the topology", "cluster_id", "topology_version", "regions", "shards", "nodes");
-    return new Topology(
-        parseString(json.get("cluster_id"), "cluster_id"),
-        parseInteger(json.get("topology_version"), "topology_version"),
-        parseList(json.get("regions"), "regions", region -> parseString(region, "a region")),
-        parseList(json.get("shards"), "shards", TopologyFile::parseShard),
-        parseList(json.get("nodes"), "nodes", TopologyFile::parseNode),
-        readReplicas == null
-            ? List.of()
-            : parseList(readReplicas, "read_replicas", TopologyFile::parseNode),
-        resharding == null ? ReshardState.INITIAL : ReshardStateJson.parseState(resharding));
+    Topology topology =
+        new Topology(
+            parseString(json.get("cluster_id"), "cluster_id"),
+            parseInteger(json.get("topology_version"), "topology_version"),
+            parseRegions(json.get("regions"), "regions"),
+            declaredNames,
+            parseList(json.get("shards"), "shards", TopologyFile::parseShard),
+            parseList(json.get("nodes"), "nodes", TopologyFile::parseNode),
+            readReplicas == null
+                ? List.of()
+                : parseList(readReplicas, "read_replicas", TopologyFile::parseNode),
+            resharding == null ? ReshardState.INITIAL : ReshardStateJson.parseState(resharding));
+    for (Node node : topology.readReplicaEntries()) {
+      if (!topology.hasVoters(node.region()) && !declaredNames.contains(node.region())) {
+        throw new ConfigException(
+            "read replica '%s' names the region '%s', which is in neither regions nor reading_regions"
+                .formatted(node.id(), node.region()));
+      }
+    }
+    return topology;
+  }
+
+  private static List<String> parseRegions(JsonNode json, String fieldName) {
+    return parseList(json, fieldName, region -> parseString(region, "a region"));
   }
 
   private static Shard parseShard(JsonNode json) {

@@ -23,6 +23,7 @@ final class TopologyValidator {
       String clusterId,
       long version,
       List<String> regions,
+      List<String> readingRegions,
       List<Shard> shards,
       List<Node> nodes,
       List<Node> readReplicaEntries) {
@@ -35,14 +36,15 @@ final class TopologyValidator {
           "regions has %d entries; it must have from 1 to %d"
               .formatted(regions.size(), Limits.MAX_REPLICA_COUNT));
     }
-    regions.forEach(region -> validateName("region", region));
-    if (Set.copyOf(regions).size() < regions.size()) {
-      throw new ConfigException("regions %s has a duplicate".formatted(regions));
+    List<String> allRegions = Stream.concat(regions.stream(), readingRegions.stream()).toList();
+    allRegions.forEach(region -> validateName("region", region));
+    if (Set.copyOf(allRegions).size() < allRegions.size()) {
+      throw new ConfigException("regions %s has a duplicate".formatted(allRegions));
     }
     validateSlots(shards);
     Set<String> nodeIds = new HashSet<>();
     for (Node node : Stream.concat(nodes.stream(), readReplicaEntries.stream()).toList()) {
-      validateNode(node, regions, shards.size());
+      validateNode(node, allRegions, shards.size());
       if (node.joinedVersion() < 0 || node.joinedVersion() > version) {
         throw new ConfigException(
             "joined_version of node '%s' is %d; it must be from 0 to topology_version"
@@ -60,18 +62,25 @@ final class TopologyValidator {
                 .formatted(node.id()));
       }
     }
-    validateReadReplicas(readReplicaEntries, version);
+    validateReadReplicas(readReplicaEntries, regions, version);
   }
 
-  private static void validateReadReplicas(List<Node> entries, long version) {
-    Set<Topology.Position> positions = new HashSet<>();
+  private static void validateReadReplicas(List<Node> entries, List<String> regions, long version) {
+    Set<List<Integer>> members = new HashSet<>();
     for (Node node : entries) {
+      boolean hasVoter = regions.contains(node.region());
+      int maxCopyIndex = hasVoter ? Topology.MAX_COPY_INDEX : ReadingRegions.MAX_COPY_INDEX;
       if (node.copyIndex() < 1
-          || node.copyIndex() > Topology.MAX_COPY_INDEX
-          || !positions.add(node.getPosition())) {
+          || node.copyIndex() > maxCopyIndex
+          || !members.add(
+              List.of(node.shard(), Topology.computeMemberId(regions, node.getPosition())))) {
         throw new ConfigException(
-            "copy_index of read replica '%s' is %d; it must be from 1 to %d, and unique in its shard and region"
-                .formatted(node.id(), node.copyIndex(), Topology.MAX_COPY_INDEX));
+            "copy_index of read replica '%s' is %d; it must be from 1 to %d, and unique in its shard and %s"
+                .formatted(
+                    node.id(),
+                    node.copyIndex(),
+                    maxCopyIndex,
+                    hasVoter ? "region" : "all reading regions"));
       }
       if (node.removedVersion() != 0
           && (node.removedVersion() <= node.joinedVersion() || node.removedVersion() > version)) {
@@ -161,7 +170,14 @@ final class TopologyValidator {
   private static void validateReplicaCounts(
       List<String> regions, int shardCount, List<Node> nodes) {
     int[][] nodeCounts = new int[shardCount][regions.size()];
-    nodes.forEach(node -> nodeCounts[node.shard()][regions.indexOf(node.region())]++);
+    for (Node node : nodes) {
+      if (!regions.contains(node.region())) {
+        throw new ConfigException(
+            "node '%s' is in the reading region '%s', so it belongs in read_replicas, not in nodes"
+                .formatted(node.id(), node.region()));
+      }
+      nodeCounts[node.shard()][regions.indexOf(node.region())]++;
+    }
     for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
       for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
         int nodeCount = nodeCounts[shardIndex][regionIndex];

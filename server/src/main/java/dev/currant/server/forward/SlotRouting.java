@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlotRouting {
   private final int shardIndex;
-  private final List<Topology.Node> regionVoters;
+  private final String region;
   private final SlotMap map;
   private final @Nullable SlotMove ownMove;
   private final int firstMovingSlot;
@@ -25,7 +25,7 @@ public final class SlotRouting {
 
   SlotRouting(NodeConfig config) {
     shardIndex = config.getNode().shard();
-    regionVoters = config.getTopology().getRegionNodes(config.getNode().region());
+    region = config.getNode().region();
     map = new SlotMap(config.getTopology());
     ownMove = config.getTopology().findActiveMove(shardIndex);
     firstMovingSlot = ownMove == null ? 0 : ownMove.slots().nextSetBit(0);
@@ -63,7 +63,11 @@ public final class SlotRouting {
             && access.getMovePhase().isBetween(MovePhase.RELEASED, MovePhase.OPEN));
   }
 
-  public String getRegionVoterId(int shard) {
-    return regionVoters.get(shard).id();
+  /**
+   * Returns the id of the shard's voter in this region, or else of a read replica here, or null.
+   */
+  public @Nullable String findRegionNodeId(int shard) {
+    List<Topology.Node> members = topology.listRegionMembers(shard, region);
+    return members.isEmpty() ? null : members.getFirst().id();
   }
 }

@@ -46,12 +46,14 @@ public final class InfoValues {
   public static Map<String, Map<String, String>> parseReadReplicas(Map<String, String> info) {
     Map<String, Map<String, String>> readReplicas = new LinkedHashMap<>();
     String[] regions = info.getOrDefault("regions", "").split(",", -1);
+    Map<String, String> names = parsePairs(info.getOrDefault("read_replica_names", ""));
     for (int memberId = regions.length; memberId < Limits.MAX_MEMBER_COUNT; memberId++) {
       String text = info.get("read_replica" + memberId);
       if (text != null) {
+        // Release 0.2.0 reports no names, and has no reading regions.
+        String defaultName = regions[memberId % regions.length] + "-r" + memberId / regions.length;
         readReplicas.put(
-            regions[memberId % regions.length] + "-r" + memberId / regions.length,
-            parsePairs(text));
+            names.getOrDefault(Integer.toString(memberId), defaultName), parsePairs(text));
       }
     }
     return readReplicas;

@@ -64,7 +64,11 @@ public final class LocalShard {
     this.handbackFence = handbackFence;
     this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
-    this.regionIndex = memberId % config.getReplicaConfig().replicaCount();
+    // A Java client in a reading region takes a reply's clock from the token's first entry.
+    this.regionIndex =
+        config.getReplicaConfig().isInReadingRegion()
+            ? 0
+            : memberId % config.getReplicaConfig().replicaCount();
     this.isReadReplica = config.getNode().isReadReplica();
     this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
     this.hasReplacedNode = config.getNode().joinedVersion() > 0 && !isReadReplica;
@@ -261,8 +265,9 @@ public final class LocalShard {
   /** Says why this node cannot serve {@code slot} itself. */
   String describeRefusal(int slot) {
     if (!ownsSlot(slot)) {
-      return "node %s does not store slot %d; in this region, node %s does"
-          .formatted(nodeId, slot, forwarder.getRouting().getRegionVoterId(getShardIndex(slot)));
+      String ownerId = forwarder.getRouting().findRegionNodeId(getShardIndex(slot));
+      return "node %s does not store slot %d; in this region, %s does"
+          .formatted(nodeId, slot, ownerId == null ? "no node" : "node " + ownerId);
     }
     LocalReplicaView replica = getServingView();
     if (isReadReplica && replica != null && replica.slots().canRead(slot)) {

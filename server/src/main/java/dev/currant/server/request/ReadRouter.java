@@ -29,6 +29,7 @@ public final class ReadRouter {
   private final RemoteCalls remoteCalls;
   private final HandbackFence handbackFence;
   private final boolean isReadReplica;
+  private final boolean isInReadingRegion;
   private final boolean holdsTokenlessReads;
 
   ReadRouter(
@@ -43,12 +44,21 @@ public final class ReadRouter {
     this.remoteCalls = remoteCalls;
     this.handbackFence = handbackFence;
     this.isReadReplica = shard.isReadReplica();
+    this.isInReadingRegion = config.getReplicaConfig().isInReadingRegion();
     this.holdsTokenlessReads = config.getSettings().getBoolean(Setting.HOLD_TOKENLESS_READS);
+  }
+
+  /**
+   * Returns whether a read of keys must never be an estimate. A reading region has no voter that
+   * could order its untagged {@code CGET}s, so they take the path of {@code GET}.
+   */
+  public boolean isPlainRead(RequestSettings settings, ReadFormat format) {
+    return !format.hasMetadata() || (isInReadingRegion && !settings.tagged);
   }
 
   /** As {@link #prepareRead}. Due times make plain commands linearizable over all copies. */
   public void prepareKeyRead(RequestSettings settings, ReadFormat format, boolean readOnly) {
-    boolean isPlain = holdsTokenlessReads && !format.hasMetadata();
+    boolean isPlain = holdsTokenlessReads && isPlainRead(settings, format);
     prepareRead(settings, readOnly || (isPlain && !shard.isLaggingReadReplica()));
   }
 

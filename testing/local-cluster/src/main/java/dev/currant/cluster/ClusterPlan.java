@@ -47,10 +47,11 @@ final class ClusterPlan {
 
   /** Returns the parameters that existing data depends on, in the form of their options. */
   String describeShape() {
-    return "--shards %d --regions %d --set write_quorum=%d"
+    return "--shards %d --regions %d%s --set write_quorum=%d"
         .formatted(
             spec.shardCount(),
             topology.regions().size(),
+            spec.emptyRegionCount() == 0 ? "" : " --empty-regions " + spec.emptyRegionCount(),
             nodeConfigs.getFirst().getReplicaConfig().writeQuorum());
   }
 

@@ -26,7 +26,7 @@ public final class EmulatorMain {
           () -> {
             for (Topology.Node node : directory.readTopology().listAllNodes()) {
               if (routedNodeIds.add(node.id())) {
-                addRoutes(emulator, node, topology.regions());
+                addRoutes(emulator, node, spec.listRegions());
               }
             }
           };

@@ -12,7 +12,9 @@ import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.cluster.upgrade.UpgradeFinalizer;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.server.config.Address;
+import dev.currant.server.config.ReadingRegions;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.Closeable;
@@ -193,6 +195,42 @@ public final class LocalCluster {
             .id();
     waitUntilServing(List.of(addedId), START_TIMEOUT);
     return addedId;
+  }
+
+  /**
+   * Adds read replicas of every shard in one of the spec's empty regions, and returns their ids
+   * once they serve.
+   */
+  public List<String> addReadingRegion(String region, int copyCount) throws IOException {
+    ClusterSpec spec = getSpec();
+    if (!spec.listEmptyRegions().contains(region)) {
+      throw new IllegalArgumentException(
+          "region is '%s'; the regions without voters are %s, as set by 'cluster start --empty-regions'"
+              .formatted(region, spec.listEmptyRegions()));
+    }
+    createUpgradeFinalizer().requireLevel(FeatureLevel.RELEASE_0_3, "a reading region");
+    List<String> addedIds =
+        new ClusterStarter(directory, spec)
+                .changeReadReplicas(
+                    topology ->
+                        ReadingRegions.addRegion(
+                            topology,
+                            region,
+                            copyCount,
+                            (position, _) ->
+                                PortLayout.createNode(
+                                    spec, topology, position, topology.topologyVersion() + 1)))
+                .stream()
+                .map(Topology.Node::id)
+                .toList();
+    waitUntilServing(addedIds, START_TIMEOUT);
+    return addedIds;
+  }
+
+  /** As {@link #removeReadReplica}, for all nodes of a reading region. */
+  public void removeReadingRegion(String region) throws IOException {
+    new ClusterStarter(directory, getSpec())
+        .changeReadReplicas(topology -> ReadingRegions.removeRegion(topology, region));
   }
 
   /** Stops a read replica and removes it from the topology. Its data directory remains. */

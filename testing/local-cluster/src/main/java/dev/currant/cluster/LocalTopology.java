@@ -18,6 +18,7 @@ final class LocalTopology {
             previous.clusterId(),
             version,
             previous.regions(),
+            previous.readingRegions(),
             previous.shards(),
             previous.nodes().stream()
                 .map(
@@ -51,6 +52,9 @@ final class LocalTopology {
       return previous.listReadReplicas().stream().map(Topology.Node::getPosition).toList();
     }
     List<Topology.Position> positions = new ArrayList<>();
+    previous.listReadReplicas().stream()
+        .filter(node -> !previous.hasVoters(node.region()))
+        .forEach(node -> positions.add(node.getPosition()));
     for (int copyIndex = 1; copyIndex <= spec.readReplicaCount().getAsInt(); copyIndex++) {
       for (Topology.Node voter : previous.nodes()) {
         positions.add(new Topology.Position(voter.shard(), voter.region(), copyIndex));

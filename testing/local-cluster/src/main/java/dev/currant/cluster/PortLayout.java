@@ -1,6 +1,8 @@
 package dev.currant.cluster;
 
 import dev.currant.server.config.Address;
+import dev.currant.server.config.ReadingRegions;
+import dev.currant.server.config.ReshardState;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
@@ -49,7 +51,7 @@ final class PortLayout {
   }
 
   static Topology createTopology(ClusterSpec spec, String clusterId, long topologyVersion) {
-    List<String> regions = spec.listRegions();
+    List<String> regions = spec.listVotingRegions();
     List<Topology.Node> nodes = new ArrayList<>();
     for (int shard = 0; shard < spec.shardCount(); shard++) {
       for (String region : regions) {
@@ -57,7 +59,14 @@ final class PortLayout {
       }
     }
     return new Topology(
-        clusterId, topologyVersion, regions, Topology.createEvenShards(spec.shardCount()), nodes);
+        clusterId,
+        topologyVersion,
+        regions,
+        spec.listEmptyRegions(),
+        Topology.createEvenShards(spec.shardCount()),
+        nodes,
+        /* readReplicaEntries= */ List.of(),
+        ReshardState.INITIAL);
   }
 
   static Topology.Node createNode(
@@ -86,10 +95,12 @@ final class PortLayout {
   /** Returns a number that is unique in the cluster, and independent of which other nodes exist. */
   static int computeNodeIndex(ClusterSpec spec, int initialShardCount, Topology.Position position) {
     List<String> regions = spec.listRegions();
+    int copyNumber =
+        position.copyIndex() == 0 ? 0 : ReadingRegions.computeCopyNumber(position.copyIndex());
     int groupIndex =
         position.shard() < initialShardCount
-            ? position.copyIndex() * initialShardCount + position.shard()
-            : position.shard() * (1 + Topology.MAX_COPY_INDEX) + position.copyIndex();
+            ? copyNumber * initialShardCount + position.shard()
+            : position.shard() * (1 + Topology.MAX_COPY_INDEX) + copyNumber;
     return groupIndex * regions.size() + regions.indexOf(position.region());
   }
 

@@ -137,6 +137,23 @@ final class FaultInjector {
     }
   }
 
+  /** Starts with the warm-up, since the region has no nodes until the fault's start. */
+  void runReadingRegion(Fault.ReadingRegion fault, Timeline timeline)
+      throws IOException, InterruptedException {
+    String region = regions.get(fault.regionIndex());
+    FaultPeriod period = periodStarter.apply(fault);
+    timeline.sleepUntil(fault.startSeconds());
+    period.markUndone();
+    cluster.addReadingRegion(region, fault.copyCount());
+    period.markServing();
+    endPeriod(period);
+    Timeline.sleepSeconds(fault.durationSeconds());
+    // The region's reads cross a link from now on, so this period never ends.
+    var _ = periodStarter.apply(fault);
+    cluster.removeReadingRegion(region);
+    Timeline.sleepSeconds(SETTLE_SECONDS);
+  }
+
   /** Closing the result undoes the fault. */
   private Closeable injectNodeFault(Fault.Kind kind, String nodeId) throws IOException {
     switch (kind) {

@@ -99,8 +99,11 @@ public final class FaultSchedule {
 
   private void runFault(Fault fault, Timeline timeline, SplittableRandom random)
       throws IOException, InterruptedException {
-    timeline.sleepUntil(fault.startSeconds());
+    if (!(fault instanceof Fault.ReadingRegion)) {
+      timeline.sleepUntil(fault.startSeconds());
+    }
     switch (fault) {
+      case Fault.ReadingRegion region -> getInjector().runReadingRegion(region, timeline);
       case Fault.OfNode node -> getInjector().runNodeFault(node, random);
       case Fault.Sequence sequence -> {
         for (Fault.OfNode step : sequence.steps()) {
@@ -142,7 +145,7 @@ public final class FaultSchedule {
     Fault.Kind kind = drawn.kinds().get(random.nextInt(drawn.kinds().size()));
     double durationSeconds = random.nextDouble(drawn.maxFaultSeconds());
     if (kind != Fault.Kind.LINK && kind != Fault.Kind.CUT) {
-      int regionIndex = random.nextInt(regions.size());
+      int regionIndex = random.nextInt(scenario.cluster().listVotingRegions().size());
       int readReplicaCount = scenario.countReadReplicas(regionIndex);
       return new Fault.OfNode(
           kind,
@@ -193,7 +196,9 @@ public final class FaultSchedule {
               link.settings().rttMs(),
               link.settings().lossPercent());
     }
-    return "declared";
+    return fault instanceof Fault.ReadingRegion region
+        ? "no nodes in " + regions.get(region.regionIndex())
+        : "declared";
   }
 
   private FaultInjector getInjector() {

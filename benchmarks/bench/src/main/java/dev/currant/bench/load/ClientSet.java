@@ -37,7 +37,7 @@ public final class ClientSet implements AutoCloseable {
     ClientSet set = new ClientSet();
     try {
       for (int regionIndex : regionIndexes) {
-        String region = topology.regions().get(regionIndex);
+        String region = topology.listAllRegions().get(regionIndex);
         ClientConfig.Builder builder = ClientConfig.createBuilder().setRegion(region);
         // The other regions' nodes are seeds too, since this region's may be down.
         topology.nodes().stream()
@@ -65,7 +65,7 @@ public final class ClientSet implements AutoCloseable {
                     mode,
                     new StockClient(
                         topology,
-                        topology.regions().get(regionIndex),
+                        topology.listAllRegions().get(regionIndex),
                         mode,
                         scenario.stockRouting(),
                         credentials)));

@@ -7,9 +7,19 @@ import java.util.List;
 /** Decides which {@link Condition} a request ran under. */
 record ConditionClassifier(int regionCount, int writeQuorum) {
   /** Classifies a request by the fault periods that overlap it. */
-  Condition classifyRequest(int regionIndex, BitSet shards, List<FaultPeriod> periods) {
-    if (periods.isEmpty()) {
+  Condition classifyRequest(int regionIndex, BitSet shards, List<FaultPeriod> allPeriods) {
+    if (allPeriods.isEmpty()) {
       return Condition.NO_FAULT;
+    }
+    List<FaultPeriod> periods =
+        allPeriods.stream()
+            .filter(
+                period ->
+                    !(period.fault instanceof Fault.ReadingRegion region)
+                        || region.regionIndex() == regionIndex)
+            .toList();
+    if (periods.stream().allMatch(period -> period.fault instanceof Fault.ReadingRegion)) {
+      return periods.isEmpty() ? Condition.NO_FAULT : Condition.FAULTY_NODE_KEYS;
     }
     if (periods.size() == 1
         && periods.getFirst().fault instanceof Fault.OfNode

@@ -56,8 +56,8 @@ public final class FaultPeriod {
     return new Summary(
         description,
         timeline.convertToSeconds(startNanos),
-        timeline.convertToSeconds(undoNanos),
-        timeline.convertToSeconds(endNanos),
+        convertToSeconds(undoNanos, timeline),
+        convertToSeconds(endNanos, timeline),
         computeSecondsAfterUndo(servingNanos),
         computeSecondsAfterUndo(localReplyNanos));
   }
@@ -84,6 +84,13 @@ public final class FaultPeriod {
         && firstRegionIndex != secondRegionIndex
         && link.regionIndexes().contains(firstRegionIndex)
         && link.regionIndexes().contains(secondRegionIndex);
+  }
+
+  /** A period that is still open ends with the run. */
+  private static double convertToSeconds(long timeNanos, Timeline timeline) {
+    return timeNanos == NOT_YET
+        ? timeline.getElapsedSeconds()
+        : timeline.convertToSeconds(timeNanos);
   }
 
   private double computeSecondsAfterUndo(long timeNanos) {

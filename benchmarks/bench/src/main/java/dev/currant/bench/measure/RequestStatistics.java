@@ -43,7 +43,9 @@ public final class RequestStatistics {
     this.faultPeriods = faultPeriods;
     this.intervals = new IntervalStatistics(scenario, timeline);
     int regionCount = scenario.cluster().listRegions().size();
-    this.classifier = new ConditionClassifier(regionCount, scenario.getWriteQuorum());
+    this.classifier =
+        new ConditionClassifier(
+            scenario.cluster().listVotingRegions().size(), scenario.getWriteQuorum());
     this.nearestRttNanos =
         IntStream.range(0, regionCount)
             .mapToLong(index -> (long) (scenario.findNearestRttMillis(index) * 1e6))

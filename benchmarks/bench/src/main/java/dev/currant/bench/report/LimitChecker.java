@@ -231,11 +231,19 @@ public final class LimitChecker {
     RequestGroup group = row.group();
     boolean importsTokens =
         selectTraffic(row).anyMatch(traffic -> traffic.kind() == Traffic.Kind.SESSIONS);
+    // While a voter is down, a token reaches a reading region only through the two other voters.
+    int tokenHopCount =
+        group.condition() == Condition.OTHER_KEYS
+                && group.regionIndex() >= scenario.cluster().listVotingRegions().size()
+            ? 2
+            : 1;
     return (group.condition() == Condition.FAULTY_NODE_KEYS
                 && scenario.countReadReplicas(group.regionIndex()) == 0
             ? scenario.findNearestRttMillis(group.regionIndex())
             : 0)
-        + (importsTokens ? scenario.findLongestDelayMillis(group.regionIndex()) : 0);
+        + (importsTokens
+            ? tokenHopCount * scenario.findLongestDelayMillis(group.regionIndex())
+            : 0);
   }
 
   private Stream<Traffic> selectTraffic(RequestRow row) {

@@ -34,7 +34,8 @@ public sealed interface Fault {
     CUT,
     RANDOM,
     DECLARED,
-    RESHARD
+    RESHARD,
+    READING_REGION
   }
 
   /**
@@ -67,6 +68,13 @@ public sealed interface Fault {
 
   /** Changes to each of {@code shardCounts} in turn. It has no period, so it relaxes no limit. */
   record Reshard(double startSeconds, double gapSeconds, List<Integer> shardCounts)
+      implements Fault {}
+
+  /**
+   * Adds read replicas to an empty region, and removes them {@code durationSeconds} after they
+   * serve. Its periods are the times without them, and concern only that region's requests.
+   */
+  record ReadingRegion(double startSeconds, double durationSeconds, int regionIndex, int copyCount)
       implements Fault {}
 
   /** Replaces the settings of the link between two regions. */

@@ -32,7 +32,15 @@ final class FaultParser {
         switch (kind) {
           case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, ROLLING_UPGRADE, SEQUENCE, RESHARD ->
               0;
-          case PAUSE, SLOW_DISK, STARVE, REPEATED_PAUSE, LINK, CUT, RANDOM, DECLARED ->
+          case PAUSE,
+              SLOW_DISK,
+              STARVE,
+              REPEATED_PAUSE,
+              LINK,
+              CUT,
+              RANDOM,
+              DECLARED,
+              READING_REGION ->
               base.durationSeconds() - start;
         };
     double duration =
@@ -49,6 +57,13 @@ final class FaultParser {
           case SEQUENCE -> new Fault.Sequence(start, parseGapSeconds(fields), parseSteps(fields));
           case RESHARD ->
               new Fault.Reshard(start, parseGapSeconds(fields), parseShardCounts(fields));
+          case READING_REGION ->
+              new Fault.ReadingRegion(
+                  start,
+                  duration,
+                  base.cluster().listVotingRegions().size()
+                      + fields.getWordIndex("region", base.cluster().listEmptyRegions()),
+                  fields.getInteger("copies", 1, 1, Topology.MAX_COPY_INDEX));
           case LINK, CUT -> parseLinkFault(fields, kind, start, duration);
           case RANDOM ->
               new Fault.Drawn(

@@ -71,7 +71,7 @@ public record Scenario(
 
   /** Returns all nodes by shard and region, each voter before its read replicas. */
   public List<Topology.Position> listNodePositions() {
-    List<String> regions = cluster.listRegions();
+    List<String> regions = cluster.listVotingRegions();
     List<Topology.Position> positions = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < cluster.shardCount(); shardIndex++) {
       for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
@@ -87,7 +87,7 @@ public record Scenario(
     String configured = cluster.settings().getOrDefault("write_quorum", "");
     return configured.matches("[1-9]")
         ? Integer.parseInt(configured)
-        : cluster.listRegions().size() / 2 + 1;
+        : cluster.listVotingRegions().size() / 2 + 1;
   }
 
   public double findNearestRttMillis(int regionIndex) {

@@ -4,6 +4,7 @@ import dev.currant.cluster.ClusterSpec;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import dev.currant.server.config.ReadingRegions;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ public final class ScenarioParser {
     Fields clusterFields = root.getMapping("cluster");
     ClusterSpec cluster = parseCluster(clusterFields, overrides);
     List<Integer> readReplicaRegions =
-        clusterFields.getWordIndexes("read_replica_regions", cluster.listRegions());
+        clusterFields.getWordIndexes("read_replica_regions", cluster.listVotingRegions());
     clusterFields.rejectUnknownFields();
     Scenario.Catalog catalog =
         parseCatalog(
@@ -147,6 +148,8 @@ public final class ScenarioParser {
             .withLinks(link -> parseImpairments(fields, link))
             .withShardCount(fields.getInteger("shards", 2, 1, Slots.SLOT_COUNT))
             .withReadReplicaCount(fields.getInteger("read_replicas", 0, 0, 2))
+            .withEmptyRegionCount(
+                fields.getInteger("empty_regions", 0, 0, ReadingRegions.MAX_REGION_COUNT))
             .withBasePort(fields.getInteger("base_port", Scenario.DEFAULT_BASE_PORT, 1, 65_535))
             .withSettings(settings.getAllTexts());
     return spec;

@@ -31,7 +31,7 @@ public final class GapSampler {
   public void startSampling(Topology topology, int maxShardCount, TaskGroup tasks) {
     for (Topology.Node node :
         topology.listAllNodes().stream().filter(node -> node.shard() < maxShardCount).toList()) {
-      int regionIndex = topology.regions().indexOf(node.region());
+      int regionIndex = topology.listAllRegions().indexOf(node.region());
       var samples = new GapSeries(node.id(), regionIndex, new ArrayList<>(), new ArrayList<>());
       series.add(samples);
       threads.add(tasks.startTask(() -> sampleNode(node, samples)));

@@ -45,7 +45,8 @@ public final class ClientContext {
         settings.nearCacheBytes() == 0
             ? null
             : new NearCache(settings.nearCacheBytes(), platform.getRandom().nextLong());
-    connectPacer = new ConnectPacer(topology.regions.size());
+    connectPacer =
+        new ConnectPacer(Math.max(topology.regions.size(), topology.getLocalRegionIndex() + 1));
     duplicatorPermits =
         new Semaphore(settings.duplicatesFailoverReads() ? MAX_DUPLICATING_SHARD_COUNT : 0);
   }

@@ -55,6 +55,8 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
     void recordSend(Node node, long holdEndNanos, long nowNanos);
 
+    boolean hasHealthyLocalCopy();
+
     void updateBacklog(Node node, long delayNanos);
 
     /** Is called once per node, when its first connection attempt has succeeded or failed. */
@@ -112,7 +114,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     this.context = context;
     this.regionIndex = regionIndex;
     this.attemptBit = attemptBit;
-    this.local = context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
+    this.local = regionIndex == context.topology.getLocalRegionIndex();
   }
 
   void scheduleConnection() {
@@ -122,7 +124,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   /** Another region's node could name an owner whose copy in this region is not readable yet. */
   @Override
   public void reportTopologyVersion(long version) {
-    if (isLocal()) {
+    if (isLocal() || (context.topology.isInReadingRegion() && !owner.hasHealthyLocalCopy())) {
       context.refresher.reportVersion(version, getAddress().socketAddress());
     }
   }
@@ -270,7 +272,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
   @Override
   public void handleTimer(long nowNanos) {
-    if (local && isVoter()) {
+    if (isVoter() && (local || context.topology.isInReadingRegion())) {
       // This timer fires for probes and reconnections, even if the shard gets no request.
       owner.followTopology();
     }
@@ -296,7 +298,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       NearCache cache = context.nearCache;
       connection =
           new Connection(
-              new Connection.Endpoint(getAddress().socketAddress(), regionIndex, attemptBit),
+              new Connection.Endpoint(getAddress().socketAddress(), getClockIndex(), attemptBit),
               this,
               loop,
               context.settings,
@@ -446,6 +448,11 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       firstAttemptEnded = true;
       owner.countFirstAttempt();
     }
+  }
+
+  /** A reading region has no entry in a token, so its nodes report their clock in the first. */
+  private int getClockIndex() {
+    return regionIndex < context.topology.regions.size() ? regionIndex : 0;
   }
 
   private NodeAddress getAddress() {

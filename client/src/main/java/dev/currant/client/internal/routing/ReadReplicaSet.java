@@ -7,7 +7,6 @@ import dev.currant.protocol.Limits;
 import dev.currant.protocol.routing.TargetSelector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The connections to a shard's read replicas in this region. Owned by the shard's I/O thread. */
@@ -17,14 +16,13 @@ final class ReadReplicaSet {
 
   private final ClientContext context;
   private final Node.Factory nodeFactory;
-  private final Node voter;
+
   private final TargetSelector<Node> selector;
 
   ReadReplicaSet(ClientContext context, Node.Factory nodeFactory, TargetSelector<Node> selector) {
     this.context = context;
     this.nodeFactory = nodeFactory;
     this.selector = selector;
-    this.voter = Objects.requireNonNull(selector.getLocalVoter());
   }
 
   /** Connects to the read replicas that are new in {@code addresses}, and leaves the others. */
@@ -39,13 +37,14 @@ final class ReadReplicaSet {
                 .mapToInt(node -> node.attemptBit)
                 .reduce(FIRST_ATTEMPT_BIT - 1, (left, right) -> left | right);
         copies.add(
-            nodeFactory.startNode(voter.regionIndex, Integer.lowestOneBit(~usedMask), address));
+            nodeFactory.startNode(
+                context.topology.getLocalRegionIndex(), Integer.lowestOneBit(~usedMask), address));
       }
     }
     if (!copies.equals(previousCopies)) {
       selector.setTargets(copies);
       selector.preferredIndex =
-          context.platform.getRandom().nextInt(selector.getLocalCopies().size());
+          context.platform.getRandom().nextInt(Math.max(1, selector.getLocalCopies().size()));
       previousCopies.stream().filter(node -> !copies.contains(node)).forEach(Node::retireNode);
     }
   }

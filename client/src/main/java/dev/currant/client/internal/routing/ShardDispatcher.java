@@ -217,6 +217,11 @@ public final class ShardDispatcher
   }
 
   @Override
+  public boolean hasHealthyLocalCopy() {
+    return selector.getLocalCopies().stream().anyMatch(Node::isHealthy);
+  }
+
+  @Override
   public void followTopology() {
     Topology topology = getTopology();
     if (!topology.equals(appliedTopology)) {
@@ -450,10 +455,10 @@ public final class ShardDispatcher
     boolean remote = !node.isLocal();
     if ((request.attemptMask & node.attemptBit) == 0) {
       node.enqueueRequest(request);
-      if (remote) {
-        context.failoverCount.increment();
-      } else {
+      if (!remote) {
         lastLocalAttemptNanos = nowNanos;
+      } else if (request.isRead() || selector.getLocalVoter() != null) {
+        context.failoverCount.increment();
       }
       if (remote && request.isRead() && !request.isTrial()) {
         duplicator.duplicateRead(request, node, nowNanos - lastLocalAttemptNanos, nowNanos);

@@ -20,7 +20,11 @@ public final class Topology {
 
   public final String clusterId;
   public final long version;
+
+  /** A reading region is not among {@link #regions}. */
   public final String localRegion;
+
+  /** The regions with voters. */
   public final List<String> regions = new ArrayList<>();
 
   /** Indexed by shard, then by region. */
@@ -41,7 +45,7 @@ public final class Topology {
       regions.add(reader.readText());
     }
     checkField(regions.size() <= Limits.MAX_REPLICA_COUNT, "too many regions");
-    checkField(regions.contains(localRegion), "no region named " + localRegion);
+
     Arrays.fill(shardIndexBySlot, (short) -1);
     for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
       int elementCount = reader.readArrayLength();
@@ -58,6 +62,15 @@ public final class Topology {
 
   public int findShardIndex(byte[] key) {
     return shards.size() == 1 ? 0 : shardIndexBySlot[Slots.computeSlot(key)];
+  }
+
+  /** Returns the index of the client's region, which follows all others for a reading region. */
+  public int getLocalRegionIndex() {
+    return isInReadingRegion() ? regions.size() : regions.indexOf(localRegion);
+  }
+
+  public boolean isInReadingRegion() {
+    return !regions.contains(localRegion);
   }
 
   public int getShardIndex(int slot) {

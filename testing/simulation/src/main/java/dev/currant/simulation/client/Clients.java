@@ -20,12 +20,14 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.LoggedRows;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -37,6 +39,9 @@ public final class Clients {
 
   /** Two attempts, each of five round trips. */
   private static final int MAX_UPDATE_HOP_COUNT = 20;
+
+  /** The share of the reads for any node that are sent from the reading region instead. */
+  private static final double READING_REGION_SHARE = 0.3;
 
   private static final long MAX_REROUTE_NANOS = 5 * Durations.SECOND;
 
@@ -51,6 +56,7 @@ public final class Clients {
   private final ExpiryCheck expiryCheck;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
+  private final OptionalInt readingRegion;
 
   /** Indexed by the shard, the client's region and the node. */
   private final @Nullable Connection[][][] connections;
@@ -69,7 +75,8 @@ public final class Clients {
     this.availabilityCheck = availabilityCheck;
 
     this.writtenValues = new WrittenValues(context, shard.getScenario());
-    int regionCount = shard.getScenario().replicaCount;
+    int regionCount = shard.getScenario().streamRegions().max().orElseThrow() + 1;
+    this.readingRegion = shard.getScenario().findReadingRegion();
     long clockErrorNanos = shard.getScenario().clockErrorNanos;
     this.connections =
         new Connection[shard.getCluster().getShards().size()][regionCount][shard.getNodes().size()];
@@ -79,6 +86,10 @@ public final class Clients {
 
   void sendCall(Call call) {
     if (!call.isWrite && !call.pinned) {
+      if (readingRegion.isPresent() && context.drawBoolean(READING_REGION_SHARE)) {
+        call.regionIndex = readingRegion.getAsInt();
+        call.nodeIndex = call.regionIndex;
+      }
       call.nodeIndex = shard.drawNodeInRegion(call.nodeIndex);
     }
     sendCalls(List.of(call));
@@ -107,10 +118,17 @@ public final class Clients {
     return true;
   }
 
-  /** Sends a read that a read replica has refused to its region's voter, as the server does. */
+  /**
+   * Sends a read that a read replica has refused to its region's voter, or else to any, as the
+   * server does.
+   */
   void forwardToVoter(Call call) {
     call.errorCode = null;
-    call.nodeIndex = shard.getScenario().getRegion(call.nodeIndex);
+    Scenario scenario = shard.getScenario();
+    call.nodeIndex =
+        scenario.isInReadingRegion(call.nodeIndex)
+            ? context.random().nextInt(scenario.replicaCount)
+            : scenario.getRegion(call.nodeIndex);
     if (call.session != null) {
       call.foreignSessionClock = getSessionClock(call.session.token(), call.nodeIndex);
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class RecordedCall implements Request {
   public final boolean isWrite;
   public final int keyIndex;
-  public final int regionIndex;
+  public int regionIndex;
   public ReadRecord.Mode mode = ReadRecord.Mode.DYNAMIC;
   public double confidence;
   public long fallbackNanos = RequestOptions.NO_FALLBACK;

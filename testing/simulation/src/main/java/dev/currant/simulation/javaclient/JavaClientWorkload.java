@@ -39,7 +39,9 @@ public final class JavaClientWorkload implements ServerWorkload {
     cluster.getContext().trace().logLine(scenario.toString());
     history = new CallHistory(cluster, commits);
     applications =
-        IntStream.range(0, history.scenario.replicaCount)
+        history
+            .scenario
+            .streamRegions()
             .mapToObj(regionIndex -> new Application(history, scenario, faults, regionIndex))
             .toList();
     generator = new CallGenerator(history, scenario, applications);

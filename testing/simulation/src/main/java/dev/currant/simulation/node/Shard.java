@@ -107,7 +107,8 @@ public final class Shard {
     int drawnIndex = regionIndex;
     int candidateCount = 1;
     for (int index = scenario.replicaCount; index < nodes.size(); index++) {
-      if (scenario.getRegion(index) == regionIndex
+      if (index != regionIndex
+          && scenario.getRegion(index) == regionIndex
           && context.random().nextInt(++candidateCount) == 0) {
         drawnIndex = index;
       }

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** All commands of a run. It checks each reply as it arrives, and the order of all at the end. */
@@ -39,7 +40,7 @@ public final class History {
 
   final ReplyCheck replyCheck;
   final FaultExposure faultExposure;
-  private final List<TcpHost> hostsByRegion = new ArrayList<>();
+  private final Map<Integer, TcpHost> hostsByRegion = new HashMap<>();
   private final Map<Integer, List<KeyAccess>> accessesByKey = new TreeMap<>();
   private final long[] acknowledgedVersions;
   private final long[] lastWriteNanos;
@@ -64,14 +65,15 @@ public final class History {
       keys.add(new String(key, StandardCharsets.ISO_8859_1));
       keyPositions.add(RowCodec.computePosition(Slots.computeSlot(key), key, 0, key.length));
     }
-    for (int regionIndex = 0; regionIndex < scenario.replicaCount; regionIndex++) {
-      hostsByRegion.add(cluster.getTcpNetwork().addHost(regionIndex));
-    }
+    scenario
+        .streamRegions()
+        .forEach(region -> hostsByRegion.put(region, cluster.getTcpNetwork().addHost(region)));
   }
 
   /** Connects from the region of {@code node}. */
   RecordedConnection openConnection(ServerMachine node) {
-    TcpSocket socket = hostsByRegion.get(node.getRegionIndex()).connect(node.getAddress());
+    TcpSocket socket =
+        Objects.requireNonNull(hostsByRegion.get(node.getRegionIndex())).connect(node.getAddress());
     return new RecordedConnection(this, node, new RespConnection(socket), ++connectionCount);
   }
 
@@ -86,7 +88,7 @@ public final class History {
   }
 
   SessionToken createSession() {
-    return new SessionToken(ServerCluster.CLUSTER_ID, hostsByRegion.size());
+    return new SessionToken(ServerCluster.CLUSTER_ID, cluster.getScenario().replicas.replicaCount);
   }
 
   /** Returns a value that no other write has. One in five is padded. */

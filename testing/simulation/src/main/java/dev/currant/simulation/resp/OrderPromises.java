@@ -12,6 +12,7 @@ import dev.currant.simulation.server.ServerMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The documented promises about the order of one key's reads and writes. */
@@ -168,14 +169,13 @@ final class OrderPromises {
   /** Without {@code hold_tokenless_reads}, only a voter with a read replica expects takeovers. */
   private static @Nullable Object findPlainReadRegion(KeyAccess access, ServerScenario scenario) {
     Command command = access.command;
-    int readReplicaCount = scenario.replicas.getNodeCount() - scenario.replicas.replicaCount;
-    if (!scenario.holdsTokenlessReads
-        && command.disturbed
-        && command.getConnection().node.getRegionIndex() >= readReplicaCount) {
+    int regionIndex = command.getConnection().node.getRegionIndex();
+    boolean hasReadReplica =
+        IntStream.range(scenario.replicas.replicaCount, scenario.replicas.getNodeCount())
+            .anyMatch(nodeIndex -> scenario.replicas.getRegion(nodeIndex) == regionIndex);
+    if (!scenario.holdsTokenlessReads && command.disturbed && !hasReadReplica) {
       return null;
     }
-    return access.isRead() && command.isPlainRead() && command.session == null
-        ? command.getConnection().node.getRegionIndex()
-        : null;
+    return access.isRead() && command.isPlainRead() && command.session == null ? regionIndex : null;
   }
 }

@@ -136,7 +136,7 @@ final class RecordedConnection {
   private void recordCloseDelay(Command write, int keyIndex) {
     boolean mayBeForwarded =
         !history.cluster.getScenario().replicas.moves.isEmpty()
-            || node.getNodeIndex() != node.getRegionIndex()
+            || history.cluster.getScenario().replicas.isReadReplica(node.getNodeIndex())
             || node.getShardIndex() != history.cluster.getReplicas().getOwner(keyIndex).getIndex();
     write.mayOutliveClose |=
         history.faultExposure.mayDelayClose(

@@ -107,9 +107,11 @@ public final class JavaClientScenarioGenerator {
   /** A topology numbers the read replicas by region. */
   private static boolean fitsTopology(Scenario replicas) {
     return replicas.moves.isEmpty()
-        && replicas.getNodeCount() <= MAX_COPIES_PER_REGION * replicas.replicaCount
         && IntStream.range(0, replicas.getNodeCount())
+            .filter(nodeIndex -> !replicas.isInReadingRegion(nodeIndex))
             .allMatch(
-                nodeIndex -> replicas.getRegion(nodeIndex) == nodeIndex % replicas.replicaCount);
+                nodeIndex ->
+                    nodeIndex < MAX_COPIES_PER_REGION * replicas.replicaCount
+                        && replicas.getRegion(nodeIndex) == nodeIndex % replicas.replicaCount);
   }
 }

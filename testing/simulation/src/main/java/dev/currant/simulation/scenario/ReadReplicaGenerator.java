@@ -10,6 +10,10 @@ import java.util.List;
 final class ReadReplicaGenerator {
   private static final int MAX_READ_REPLICA_COUNT = 4;
   private static final int MAX_OWN_FAULT_COUNT = 4;
+  private static final double READING_REGION_PROBABILITY = 0.5;
+
+  /** Beyond the shorter of the limits on the hold that seeds draw. */
+  private static final long MAX_READING_REGION_DELAY_NANOS = 160 * MILLISECOND;
 
   private final RandomChoices choices;
   private final Scenario scenario;
@@ -27,23 +31,43 @@ final class ReadReplicaGenerator {
 
   void addReadReplicas() {
     for (int count = choices.drawInt(1, MAX_READ_REPLICA_COUNT); count > 0; count--) {
-      int nodeIndex = scenario.addReadReplica(drawVoter());
-      if (choices.drawBoolean(0.6)) {
-        copyFaults(
-            choices.drawBoolean(0.5) ? scenario.getRegion(nodeIndex) : drawVoter(), nodeIndex);
-      }
-      if (choices.drawBoolean(0.2)) {
-        addLateJoin(nodeIndex);
-      }
-      if (choices.drawBoolean(0.2)) {
-        addRemoval(nodeIndex);
-      }
-      if (choices.drawBoolean(0.4)) {
-        addHiddenVoter(nodeIndex);
-      }
-      addOwnFaults(nodeIndex);
+      addFaults(scenario.addReadReplica(drawVoter()));
     }
+    ReadingRegionGenerator.maybeAddRegion(
+            scenario, READING_REGION_PROBABILITY, MAX_READING_REGION_DELAY_NANOS)
+        .forEach(this::addFaults);
+    scenario.findReadingRegion().ifPresent(this::addIsolation);
     scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
+  }
+
+  private void addIsolation(int regionIndex) {
+    if (choices.drawBoolean(0.4)) {
+      scenario.faults.add(
+          new Fault(
+              FaultKind.PARTITION,
+              drawStartNanos(),
+              faultGenerator.drawDurationNanos(),
+              0,
+              0,
+              1L << regionIndex));
+    }
+  }
+
+  private void addFaults(int nodeIndex) {
+    if (choices.drawBoolean(0.6)) {
+      boolean followsOwnVoter = choices.drawBoolean(0.5) && !scenario.isInReadingRegion(nodeIndex);
+      copyFaults(followsOwnVoter ? scenario.getRegion(nodeIndex) : drawVoter(), nodeIndex);
+    }
+    if (choices.drawBoolean(0.2)) {
+      addLateJoin(nodeIndex);
+    }
+    if (choices.drawBoolean(0.2)) {
+      addRemoval(nodeIndex);
+    }
+    if (choices.drawBoolean(0.4)) {
+      addHiddenVoter(nodeIndex);
+    }
+    addOwnFaults(nodeIndex);
   }
 
   /** Gives the read replica the role that a voter has in the patterns of faults. */

@@ -14,6 +14,7 @@ import dev.currant.simulation.storage.StorageProfile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,7 +198,7 @@ public final class Scenario {
   }
 
   /**
-   * Adds a read replica with the links and the wall clock of a region's voter, and returns its
+   * Adds a read replica with the links and the wall clock of a region's first node, and returns its
    * index.
    */
   public int addReadReplica(int regionIndex) {
@@ -207,6 +208,39 @@ public final class Scenario {
     delayNanos = new long[getNodeCount()][];
     Arrays.setAll(delayNanos, index -> expandToNodes(regionDelayNanos[getRegion(index)]));
     return getNodeCount() - 1;
+  }
+
+  /**
+   * Adds the first read replica of a region without a voter. Returns its index, which is also the
+   * region's.
+   *
+   * @param voterDelayNanos the one-way delay to and from each voter's region
+   */
+  public int addReadingRegion(long[] voterDelayNanos) {
+    int nodeIndex = addReadReplica(0);
+    readReplicaRegions.set(nodeIndex - replicaCount, nodeIndex);
+    for (int index = 0; index < nodeIndex; index++) {
+      delayNanos[nodeIndex][index] = voterDelayNanos[getRegion(index)];
+      delayNanos[index][nodeIndex] = voterDelayNanos[getRegion(index)];
+    }
+    return nodeIndex;
+  }
+
+  /** Returns the index of the region without a voter, if there is one. */
+  public OptionalInt findReadingRegion() {
+    return readReplicaRegions.stream()
+        .mapToInt(Integer::intValue)
+        .filter(this::isReadReplica)
+        .findFirst();
+  }
+
+  /** Returns the indexes of the voters' regions, and then that of any reading region. */
+  public IntStream streamRegions() {
+    return IntStream.concat(IntStream.range(0, replicaCount), findReadingRegion().stream());
+  }
+
+  public boolean isInReadingRegion(int nodeIndex) {
+    return isReadReplica(getRegion(nodeIndex));
   }
 
   private long[] expandToNodes(long[] valuesByRegion) {
@@ -231,6 +265,7 @@ public final class Scenario {
   public ReplicaConfig createReplicaConfig(int replicaIndex) {
     return new ReplicaConfig(
         replicaIndex,
+        isInReadingRegion(replicaIndex),
         replicaCount,
         writeQuorum,
         shardCount * replicaCount,

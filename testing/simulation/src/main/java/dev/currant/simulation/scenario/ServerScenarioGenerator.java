@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
  */
 public final class ServerScenarioGenerator {
   private static final long TRAFFIC_TAIL_NANOS = 3 * SECOND / 2;
+  private static final double READING_REGION_PROBABILITY = 0.25;
 
   /** Longer than the age at which a forwarding link's clock sample is outdated. */
   private static final long IDLE_NANOS = 12 * SECOND;
@@ -91,6 +92,8 @@ public final class ServerScenarioGenerator {
       // A topology numbers the read replicas by region.
       replicas.addReadReplica(replicas.getNodeCount() % replicas.replicaCount);
     }
+    ReadingRegionGenerator.maybeAddRegion(
+        replicas, READING_REGION_PROBABILITY, (long) (35 * MILLISECOND * distanceScale));
     replicas.storageProfile =
         new StorageProfile(
             choices.drawLogUniform(100 * MICROSECOND, 10 * MILLISECOND),

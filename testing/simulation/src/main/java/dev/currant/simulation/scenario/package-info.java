@@ -16,9 +16,11 @@
  *   <li>Traffic: 2 to 30,000 keys, uniform or Zipf; values from empty to 12 KB; deletes; flash
  *       sales, bulk writes and batches; p = 0, 0.9 to 0.9999, 1 and {@code QUORUM}; short
  *       deadlines.
- *   <li>Read replicas: In 35% of the seeds, one to four in any regions. They are added late or
- *       removed while running, with each voter learning at its own time. They get faults of their
- *       own, or a copy of a voter's. Reads and sessions move among all copies.
+ *   <li>Read replicas: In 35% of the seeds, one to four in any regions. Half of these seeds also
+ *       have one or two in a region without a voter, up to 160 ms away, which sends 30% of the
+ *       reads. They are added late or removed while running, with each voter learning at its own
+ *       time. They get faults of their own, or a copy of a voter's. Reads and sessions move among
+ *       all copies.
  *   <li>Near caches: In two seeds of five, a client per region that runs the Java client's cache,
  *       with pauses, stopped and slewed clocks, stalled connections, and a lookup one nanosecond
  *       after every acknowledgement.

@@ -76,6 +76,7 @@ public final class ServerCluster implements ServerLayer {
             IntStream.range(0, scenario.replicas.replicaCount)
                 .mapToObj(ServerCluster::formatRegion)
                 .toList(),
+            /* readingRegions= */ List.of(),
             Topology.createEvenShards(shardCount),
             entries.stream().filter(entry -> !entry.isReadReplica()).toList(),
             entries.stream().filter(Topology.Node::isReadReplica).toList(),

@@ -12,6 +12,7 @@ import dev.currant.server.membership.Membership;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.tcp.TcpHost;
 import java.io.IOException;
@@ -62,9 +63,13 @@ public final class ServerMachine {
 
   private Topology.Node createEntry(long joinedVersion) {
     String region = ServerCluster.formatRegion(getRegionIndex());
-    Topology.Position position =
-        new Topology.Position(
-            shardIndex, region, nodeIndex / cluster.getScenario().replicas.replicaCount);
+    Scenario replicas = cluster.getScenario().replicas;
+    // The replica keeps its node index as member id. To a server, all ids from N on are alike.
+    int copyIndex =
+        replicas.isInReadingRegion(nodeIndex)
+            ? 1 + nodeIndex - getRegionIndex()
+            : nodeIndex / replicas.replicaCount;
+    Topology.Position position = new Topology.Position(shardIndex, region, copyIndex);
     InetSocketAddress address = host.getAddress();
     return new Topology.Node(
         position.formatNodeId() + (joinedVersion == 0 ? "" : ".v" + joinedVersion),

@@ -12,7 +12,6 @@ import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerWorkload;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Bursts of updates, writes and reads of a few keys, from Java clients and from pipelines. */
 public final class ServerUpdateWorkload implements ServerWorkload {
@@ -34,7 +33,9 @@ public final class ServerUpdateWorkload implements ServerWorkload {
             cluster.getReplicas().getShard(0).getKeySpace(),
             scenario.replicas.initialFeatureLevel < FeatureLevel.RELEASE_0_3);
     applications =
-        IntStream.range(0, scenario.replicas.replicaCount)
+        scenario
+            .replicas
+            .streamRegions()
             .mapToObj(regionIndex -> new JavaUpdater(cluster, history, regionIndex))
             .toList();
     pipelines =

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * another one keeps writing.
  */
 final class IsolatedRegionRun implements ServerWorkload {
-  static final int REGION_INDEX = 2;
+  static final int FAR_REGION_INDEX = 2;
   static final long CUT_START_NANOS = 4 * SECOND;
   static final long CUT_END_NANOS = 10 * SECOND;
   private static final long TRAFFIC_START_NANOS = 2 * SECOND;
@@ -52,6 +52,7 @@ final class IsolatedRegionRun implements ServerWorkload {
   boolean passesTokens;
 
   private final RequestOptions options;
+  private int regionIndex = FAR_REGION_INDEX;
   private final List<byte[]> keys;
   private final long[] seenVersions = new long[KEY_COUNT];
   private ServerCluster cluster;
@@ -69,14 +70,7 @@ final class IsolatedRegionRun implements ServerWorkload {
     replicas.setRoundTripsMillis(12, 70, 62);
     replicas.keyCount = KEY_COUNT;
     IntStream.range(0, hasReadReplicas ? 3 : 0).forEach(replicas::addReadReplica);
-    replicas.faults.add(
-        new Fault(
-            FaultKind.PARTITION,
-            CUT_START_NANOS,
-            CUT_END_NANOS - CUT_START_NANOS,
-            0,
-            0,
-            1 << REGION_INDEX));
+
     scenario = new ServerScenario(replicas);
     scenario.layout = layout;
     replicas.shardCount = scenario.getShardCount();
@@ -88,8 +82,24 @@ final class IsolatedRegionRun implements ServerWorkload {
             .toList();
   }
 
+  /** Adds a reading region with two copies, which is cut off instead of the far region. */
+  void moveToReadingRegion() {
+    regionIndex =
+        scenario.replicas.addReadingRegion(
+            new long[] {40 * MILLISECOND, 42 * MILLISECOND, 70 * MILLISECOND});
+    scenario.replicas.addReadReplica(regionIndex);
+  }
+
   /** Returns the violations. */
   List<String> runTraffic() {
+    scenario.replicas.faults.add(
+        new Fault(
+            FaultKind.PARTITION,
+            CUT_START_NANOS,
+            CUT_END_NANOS - CUT_START_NANOS,
+            0,
+            0,
+            1 << regionIndex));
     return ServerSimulation.runWorkload(
             scenario,
             (newCluster, _) -> {
@@ -116,8 +126,8 @@ final class IsolatedRegionRun implements ServerWorkload {
     writeConnection = new PlainConnection(cluster, cluster.getMachine(0, 0));
     ClientSettings settings =
         new ClientSettings(
-            List.of(cluster.getMachine(0, REGION_INDEX).getAddress()),
-            ServerCluster.formatRegion(REGION_INDEX),
+            List.of(cluster.getMachine(0, regionIndex).getAddress()),
+            ServerCluster.formatRegion(regionIndex),
             /* password= */ null,
             /* tlsConnector= */ null,
             /* allowsPlaintextPassword= */ false,
@@ -131,8 +141,7 @@ final class IsolatedRegionRun implements ServerWorkload {
             /* callbackExecutor= */ null);
     var _ =
         MultiplexingClient.connectAsync(
-                settings,
-                new ClientMachine(cluster, REGION_INDEX, /* meanPointsPerPreemption= */ 0))
+                settings, new ClientMachine(cluster, regionIndex, /* meanPointsPerPreemption= */ 0))
             .thenAccept(connected -> client = connected);
   }
 

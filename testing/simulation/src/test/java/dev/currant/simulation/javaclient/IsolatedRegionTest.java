@@ -57,6 +57,23 @@ class IsolatedRegionTest {
         .anyMatch(read -> read.outcome().equals("watermark"));
   }
 
+  /** During the cut, a session that has read a new row may fail; see docs/reading-regions.md. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "7, 1048576"})
+  void readingRegionReadsLocallyBeforeAndAfterTheCut(long seed, long nearCacheBytes) {
+    IsolatedRegionRun run = new IsolatedRegionRun(seed, Layout.ONE_SHARD, false, FALLBACK);
+    run.moveToReadingRegion();
+    run.nearCacheBytes = nearCacheBytes;
+
+    runAndCheck(run);
+
+    for (long startNanos : List.of(CUT_START_NANOS - SECOND, CUT_END_NANOS + SECOND)) {
+      assertThat(selectReads(run.reads, startNanos, startNanos + SECOND - 50 * MILLISECOND))
+          .allMatch(read -> read.succeeded() && read.latencyNanos() < 10 * MILLISECOND)
+          .anyMatch(read -> read.outcome().equals(nearCacheBytes > 0 ? "lease" : "watermark"));
+    }
+  }
+
   private static void runAndCheck(IsolatedRegionRun run) {
     assertThat(run.runTraffic()).isEmpty();
     assertThat(run.backwardReads).isEmpty();
