@@ -255,7 +255,7 @@ final class KeyCommands {
     }
     optionParser.chargeQueuedTime(false);
     dispatcher.reads.prepareRead(settings, session.readOnly);
-    settings.disableTokenlessHold();
+    settings.allowUnsettledRows();
     return new ChangesRequest(
         session.connection.getReplies(),
         dispatcher,

@@ -168,6 +168,13 @@ public final class RequestSettings {
     options.confidence = 1;
   }
 
+  /** Lets a prepared read return unsettled rows, but none older than another copy has returned. */
+  public void allowUnsettledRows() {
+    holdsInTakeover |= options.tokenless;
+    options.awaitsSettledEntries |= options.tokenless;
+    options.tokenless = false;
+  }
+
   /** Lets a prepared read proceed as if it had a token. */
   public void disableTokenlessHold() {
     holdsInTakeover = false;

@@ -96,7 +96,7 @@ final class OrderPromises {
               "TOKENLESS_ORDER",
               OrderPromises::isHeldRead,
               access ->
-                  (isHeldRead(access) && !mayMissClockStop(access))
+                  (isTokenlessRead(access) && !mayMissClockStop(access))
                       || access.outcome == Outcome.ACKNOWLEDGED));
     }
     // The promise ends when the network separates the copies of a region.
@@ -157,13 +157,14 @@ final class OrderPromises {
         && !write.command.getConnection().halfClosed;
   }
 
-  /** {@code CHANGES} and the count of {@code DEL} do not wait. */
+  /** {@code CHANGES} and the count of {@code DEL} may report a row before its due time. */
   private static boolean isHeldRead(KeyAccess access) {
+    return isTokenlessRead(access) && !access.command.name.equals("CHANGES");
+  }
+
+  private static boolean isTokenlessRead(KeyAccess access) {
     Command command = access.command;
-    return !command.isWrite()
-        && !command.name.equals("CHANGES")
-        && command.session == null
-        && !command.zeroConfidence;
+    return !command.isWrite() && command.session == null && !command.zeroConfidence;
   }
 
   /** Without {@code hold_tokenless_reads}, only a voter with a read replica expects takeovers. */

@@ -142,6 +142,42 @@ final class RequestFaultTest {
     }
   }
 
+  /** Bug 951. Voter 0 learns only late of voter 1's vote, which has committed the write. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void changesAreNotOlderThanAnEarlierPlainRead(int readerShardIndex) {
+    ServerScenario scenario = new ServerScenario(new Scenario(1, 2, 2));
+    scenario.replicas.faults.add(
+        new Fault(
+            FaultKind.OVERLOADED_ROW_STORE,
+            2002 * MILLISECOND,
+            600 * MILLISECOND,
+            0));
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(1000);
+      String key = servers.findKey(0);
+      RespConnection reader = servers.connectTo(readerShardIndex, 0);
+      CompletableFuture<RespValue> firstPage = servers.sendCommand(reader, "CHANGES", "NOW");
+      servers.runUntilMillis(1500);
+      CompletableFuture<RespValue> secondPage =
+          servers.sendCommand(reader, "CHANGES", firstPage.resultNow().getElement(0).getText());
+      RespConnection writer = servers.connectTo(0, 0);
+      var _ = servers.sendCommand(writer, "SET", key, "older");
+      servers.runUntilMillis(2000);
+      var _ = servers.sendCommand(writer, "SET", key, "newer");
+      servers.runUntilMillis(2200);
+      CompletableFuture<RespValue> read = servers.sendCommand(servers.connectTo(0, 1), "GET", key);
+      servers.runUntilMillis(2300);
+      assertThat(read.resultNow()).hasToString("newer");
+
+      CompletableFuture<RespValue> page =
+          servers.sendCommand(reader, "CHANGES", secondPage.resultNow().getElement(0).getText());
+      servers.runUntilMillis(3200);
+
+      assertThat(page.resultNow().toString()).contains("newer");
+    }
+  }
+
   /** Known issue: see journal/bug-830-start-hold-outlasts-a-restart.md. */
   @ParameterizedTest
   @CsvSource({"3000, false", "6000, true"})
