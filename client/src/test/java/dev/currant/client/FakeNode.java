@@ -178,6 +178,9 @@ public final class FakeNode implements AutoCloseable {
       while (true) {
         List<String> arguments = readCommand(input);
         resumed.join();
+        if (arguments.isEmpty()) {
+          continue;
+        }
         if (arguments.get(0).equals("AUTH")) {
           authenticated = arguments.get(1).equals(cluster.password);
           writeText(socket, authenticated ? "+OK\r\n" : "-WRONGPASS invalid password\r\n");

@@ -164,6 +164,9 @@ final class MockNode implements AutoCloseable {
         StringBuilder replies = new StringBuilder();
         String token = formatBulk(createToken(0));
         while (parseCommand(buffer, command)) {
+          if (command.isEmpty()) {
+            continue;
+          }
           boolean tagged = command.getFirst().equals("TAG");
           replies.append(tagged ? "*2\r\n" + formatBulk(command.get(1)) : "");
           replies.append(executeCommand(command.subList(tagged ? 2 : 0, command.size()), token));

@@ -57,6 +57,10 @@ public final class Connection {
   public record Endpoint(InetSocketAddress address, int regionIndex, int attemptBit) {}
 
   private static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
+
+  /** Nodes skip it without a reply. */
+  private static final byte[] EMPTY_COMMAND = {'*', '0', '\r', '\n'};
 
   public final Endpoint endpoint;
   public final long openedNanos;
@@ -77,6 +81,7 @@ public final class Connection {
   private boolean established;
   private boolean moving;
   private long probeQueuedNanos;
+  private long keepAliveSentNanos;
 
   /** Since when every poll has left replies in the socket during a backlog, or {@code NEVER}. */
   private long localLagStartNanos = Times.NEVER;
@@ -100,6 +105,7 @@ public final class Connection {
     this.coalescer = new SendCoalescer(refresher.getTopology().shards.size(), loop.networkDelay);
     this.clock = loop.clock;
     this.openedNanos = clock.getNanos();
+    this.keepAliveSentNanos = openedNanos;
     this.inFlight = new InFlightTable(settings.maxInFlightRequests());
     this.channel = new NodeChannel(settings, loop.thread, endpoint.address(), listener);
     this.sender =
@@ -151,6 +157,26 @@ public final class Connection {
     flushCommands();
     // The clock is read after the system call, so a pause of this process is not charged to it.
     detector.recordProbeSent(clock.getNanos());
+  }
+
+  /** Returns when to call {@link #sendKeepAlive}: only while a probe is unanswered. */
+  public long getKeepAliveDueNanos() {
+    long silenceStartNanos = detector.getProbeSilenceStartNanos();
+    return silenceStartNanos == Times.NEVER || !detector.hasProbeReply()
+        ? Times.NEVER
+        : Math.max(silenceStartNanos, keepAliveSentNanos) + KEEP_ALIVE_INTERVAL_NANOS;
+  }
+
+  /**
+   * A machine that has acknowledged the probe and then restarted resets the connection only once it
+   * receives another byte.
+   */
+  public void sendKeepAlive() throws IOException {
+    keepAliveSentNanos = clock.getNanos();
+    if (!writeBlocked) {
+      sender.enqueueControlCommand(EMPTY_COMMAND);
+      flushCommands();
+    }
   }
 
   /**

@@ -382,6 +382,9 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     if (current.isEstablished() && nowNanos >= detector.getProbeDueNanos()) {
       current.sendProbe();
     }
+    if (nowNanos >= current.getKeepAliveDueNanos()) {
+      current.sendKeepAlive();
+    }
   }
 
   private long getCloseDueNanos(Connection current) {
@@ -397,6 +400,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     long dueNanos = Math.min(getCloseDueNanos(current), detector.getSuspicionDueNanos());
     if (current.isEstablished()) {
       dueNanos = Math.min(dueNanos, detector.getProbeDueNanos());
+      dueNanos = Math.min(dueNanos, current.getKeepAliveDueNanos());
       dueNanos = Math.min(dueNanos, current.coalescer.getHoldEndNanos());
     }
     loop.timers.advanceTimer(this, dueNanos);

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** What outlasts the server processes of one node: its address and its stored topology. */
 public final class ServerMachine {
   static final int MAX_CONNECTION_COUNT = 100;
-  private static final double SILENT_CRASH_PROBABILITY = 0.3;
 
   private final ServerCluster cluster;
   private final SimulationContext context;
@@ -108,7 +107,7 @@ public final class ServerMachine {
       process = null;
       if (!stopping
           && cluster.getScenario().focus == ServerScenario.Focus.INDEPENDENT_FAULTS
-          && context.drawBoolean(SILENT_CRASH_PROBABILITY)) {
+          && context.drawBoolean(cluster.getScenario().silentCrashProbability)) {
         lastSilentCrashNanos = context.getNowNanos();
         host.powerOff();
       } else {

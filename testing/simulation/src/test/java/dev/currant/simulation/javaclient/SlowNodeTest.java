@@ -53,6 +53,20 @@ final class SlowNodeTest {
     assertThat(run.reads.computePercentileMillis(75)).isLessThan(READ_LIMIT_MILLIS);
   }
 
+  /** Bug 952. The frozen machine has acknowledged the probe, so TCP has nothing to repeat. */
+  @Test
+  void readsReturnToAFrozenNodeSoonAfterItsMachineIsReset() {
+    SlowNodeRun run =
+        new SlowNodeRun(1, Route.JAVA_CLIENT, Impairment.NONE, 0, /* hasReadReplicas= */ false);
+    run.scenario.silentCrashProbability = 1;
+    run.scenario.replicas.faults.add(new Fault(FaultKind.FREEZE, 2100 * MILLISECOND, SECOND, 0));
+    run.scenario.replicas.faults.add(new Fault(FaultKind.REBOOT, 2500 * MILLISECOND, SECOND, 0));
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(50)).isLessThan(READ_LIMIT_MILLIS);
+  }
+
   /** Bug 850 keeps the 99th percentile from the limit. */
   @ParameterizedTest
   @CsvSource({"READ_REPLICA, true, 10", "FORWARDER, false, 22"})
