@@ -279,8 +279,10 @@ def check_replies(
 ) -> Iterator[str]:
     """Every reply has the documented shape, and an error code that fits its command."""
     for request in {*history.requests, *(write.request for write in history.writes)}:
-        outcomes = WRITE_OUTCOMES if request.command in WRITE_COMMANDS else READ_OUTCOMES
-        if not request.is_tagged and request.node_id in find_overlapping(redirections, request):
+        is_write = request.command in WRITE_COMMANDS
+        outcomes = WRITE_OUTCOMES if is_write else READ_OUTCOMES
+        is_stopping = request.node_id in find_overlapping(redirections, request)
+        if is_stopping and not is_write and not request.is_tagged:
             outcomes = (*outcomes, "MOVED")
         if is_purging and is_late_backfill(request):
             continue

@@ -235,9 +235,10 @@ class ReplyTest(unittest.TestCase):
             history = History(requests=[Request(command, 0, 1, code)])
             self.assertEqual(expected_count, len(list(safety_checks.check_replies(history))))
 
-    def test_only_a_stopping_node_redirects_and_only_untagged_commands(self) -> None:
-        for is_tagged, send_ns, expected_count in [(False, 5, 0), (True, 5, 1), (False, 20, 1)]:
-            request = Request("SET", send_ns, send_ns + 1, "MOVED", is_tagged=is_tagged)
+    def test_only_a_stopping_node_redirects_and_only_untagged_reads(self) -> None:
+        cases = [("GET", False, 5, 0), ("GET", True, 5, 1), ("GET", False, 20, 1)]
+        for command, is_tagged, send_ns, expected_count in [*cases, ("SET", False, 5, 1)]:
+            request = Request(command, send_ns, send_ns + 1, "MOVED", is_tagged=is_tagged)
             history, redirections = History(requests=[request]), [Interval("a0", 0, 10)]
             violations = list(safety_checks.check_replies(history, redirections))
             self.assertEqual(expected_count, len(violations))

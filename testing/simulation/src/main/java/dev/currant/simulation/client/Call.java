@@ -65,6 +65,7 @@ final class Call extends RecordedCall {
   long replySessionClock;
   int observedId = UpdateCheck.NO_OBSERVATION;
   boolean isSkipped;
+  boolean precedesFinalization;
   long expiryUnixMillis;
   String errorMessage = "";
 

@@ -1,6 +1,5 @@
 package dev.currant.simulation.client;
 
-import dev.currant.core.spi.FeatureLevel;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
@@ -162,6 +161,7 @@ public final class Clients {
 
   private void startCall(Call call) {
     call.sentNanos = context.getNowNanos();
+    call.precedesFinalization = call.condition != null && !shard.getCluster().supportsUpdates();
     call.clientClockNanos =
         shard.getScenario().clientsSendClock
             ? MachineClock.EPOCH_NANOS + call.sentNanos + clockSkewNanos[call.regionIndex]
@@ -235,12 +235,15 @@ public final class Clients {
   }
 
   /**
-   * A fault outside a healthy quorum can change the sequencer, which may make an outcome unknown at
-   * once.
+   * A fault outside a healthy quorum can change the sequencer, which may discard a plain write, or
+   * lose the receipt of an update's first attempt.
    */
   private boolean mayFollowSequencerChange(Call call) {
     return call.errorCode == ErrorCode.UNKNOWN
-        && hasUpdatedKey(call)
+        && call.errorMessage.contains(
+            call.condition == null
+                ? "an atomic update of the key overtook"
+                : "first attempt is lost")
         && context.getNowNanos() - call.sentNanos < call.timeoutNanos
         && !availabilityCheck.wereAllVotersHealthy(call.sentNanos);
   }
@@ -252,9 +255,7 @@ public final class Clients {
   }
 
   boolean precedesFinalization(Call call) {
-    return call.condition != null
-        && call.errorCode == ErrorCode.ERR
-        && shard.getScenario().initialFeatureLevel < FeatureLevel.RELEASE_0_3;
+    return call.precedesFinalization && call.errorMessage.contains("finalize-upgrade");
   }
 
   /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */

@@ -4,6 +4,7 @@ import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.protocol.Slots;
 import dev.currant.simulation.network.Network;
@@ -96,6 +97,11 @@ public final class Cluster {
 
   public List<Node> listNodes() {
     return nodes;
+  }
+
+  /** Returns whether every node has the feature level of atomic updates, in use or on its disk. */
+  public boolean supportsUpdates() {
+    return nodes.stream().allMatch(node -> node.hasFeatureLevel(FeatureLevel.RELEASE_0_3));
   }
 
   public Shard getShard(int shardIndex) {

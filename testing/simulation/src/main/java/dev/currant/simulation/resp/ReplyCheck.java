@@ -67,7 +67,8 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
         error.getText().startsWith("DEADLINE the row may not have reached")
             && (scenario.replicas.writeQuorum == scenario.replicas.replicaCount
                 || scenario.replicas.ackHold != AckHold.ALWAYS)
-            && isDisturbedSince(command.sentNanos - START_HOLD_REPORT_NANOS);
+            && faults.hasVoterStartedSince(
+                command.sentNanos - START_HOLD_REPORT_NANOS - SETTLING_NANOS);
     // Each of these reserves 4 MiB.
     boolean mayLackMemory =
         scenario.clientMemoryMb < 1024

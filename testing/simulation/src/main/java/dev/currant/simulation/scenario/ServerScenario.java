@@ -40,7 +40,6 @@ public final class ServerScenario {
   public final List<Fault> secondShardFaults = new ArrayList<>();
   public final List<ServerFault> serverFaults = new ArrayList<>();
 
-
   /** With independent faults, the share of crashes after which no connection is closed. */
   public double silentCrashProbability = 0.3;
 

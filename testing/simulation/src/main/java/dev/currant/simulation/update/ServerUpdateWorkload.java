@@ -2,7 +2,6 @@ package dev.currant.simulation.update;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
-import dev.currant.core.spi.FeatureLevel;
 import dev.currant.simulation.resp.CommitLog;
 import dev.currant.simulation.resp.Operator;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -27,11 +26,7 @@ public final class ServerUpdateWorkload implements ServerWorkload {
   public ServerUpdateWorkload(ServerCluster cluster, ServerFaultInjector faults) {
     context = cluster.getContext();
     scenario = cluster.getScenario();
-    history =
-        new UpdateHistory(
-            context,
-            cluster.getReplicas().getShard(0).getKeySpace(),
-            scenario.replicas.initialFeatureLevel < FeatureLevel.RELEASE_0_3);
+    history = new UpdateHistory(context, cluster.getReplicas());
     applications =
         scenario
             .replicas

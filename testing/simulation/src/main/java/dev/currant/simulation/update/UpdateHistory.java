@@ -7,6 +7,7 @@ import dev.currant.simulation.check.UpdateCheck;
 import dev.currant.simulation.check.UpdateCheck.Effect;
 import dev.currant.simulation.check.UpdateCheck.Kind;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
@@ -24,16 +25,16 @@ final class UpdateHistory {
 
   private final SimulationContext context;
   private final KeySpace keySpace;
-  private final boolean startsUnfinalized;
+  private final Cluster cluster;
   private final UpdateCheck check = new UpdateCheck();
   private final List<Request> requests = new ArrayList<>();
   private int openRequestCount;
   private int sessionCount;
 
-  UpdateHistory(SimulationContext context, KeySpace keySpace, boolean startsUnfinalized) {
-    this.startsUnfinalized = startsUnfinalized;
+  UpdateHistory(SimulationContext context, Cluster cluster) {
+    this.cluster = cluster;
     this.context = context;
-    this.keySpace = keySpace;
+    this.keySpace = cluster.getShard(0).getKeySpace();
   }
 
   int createSessionId() {
@@ -79,6 +80,7 @@ final class UpdateHistory {
     private final int sessionId;
     private final int valueId = requests.size();
     private final long sentNanos = context.getNowNanos();
+    private final boolean precedesFinalization = !cluster.supportsUpdates();
     private long appliedVersion;
 
     private Request(Kind kind, int keyIndex, int sessionId) {
@@ -110,7 +112,7 @@ final class UpdateHistory {
     void recordError(String message) {
       String code = message.split(" ", 2)[0];
       context.trace().logLine(this + " got " + message);
-      boolean awaitsUpgrade = startsUnfinalized && message.matches("ERR .*finalize-upgrade.*");
+      boolean awaitsUpgrade = precedesFinalization && message.matches("ERR .*finalize-upgrade.*");
       if (!awaitsUpgrade && !DEFINITE_ERRORS.contains(code) && !INDEFINITE_ERRORS.contains(code)) {
         throw new Violation("UPDATE_ERROR", this + " got " + message);
       }

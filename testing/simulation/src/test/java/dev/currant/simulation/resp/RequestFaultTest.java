@@ -148,11 +148,7 @@ final class RequestFaultTest {
   void changesAreNotOlderThanAnEarlierPlainRead(int readerShardIndex) {
     ServerScenario scenario = new ServerScenario(new Scenario(1, 2, 2));
     scenario.replicas.faults.add(
-        new Fault(
-            FaultKind.OVERLOADED_ROW_STORE,
-            2002 * MILLISECOND,
-            600 * MILLISECOND,
-            0));
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, 2002 * MILLISECOND, 600 * MILLISECOND, 0));
     try (ScriptedServers servers = new ScriptedServers(scenario)) {
       servers.runUntilMillis(1000);
       String key = servers.findKey(0);
