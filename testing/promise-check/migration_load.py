@@ -7,7 +7,7 @@ import time
 
 from connection import call_once
 from recorder import Command, Node, Recorder, Route, apply_error
-from records import FeedPass, Read, Request
+from records import UPDATED_PREFIX, FeedPass, Read, Request
 from replies import parse_value_id, parse_version
 from resp import Argument, ErrorReply
 from workload import BULK_DEADLINE_MS, Signals, repeat_action, wait_until_resumed
@@ -77,6 +77,8 @@ class MigrationLoad:
             self._cursor, is_caught_up, rows, token = reply
             self._session_option = ["SESSION", token]
             for key, value, version in rows:
+                if key.decode().startswith(UPDATED_PREFIX):
+                    continue
                 value_id = parse_value_id(key.decode(), value)
                 changes.append(Read(request, key.decode(), value_id, parse_version(version)))
             if is_caught_up:

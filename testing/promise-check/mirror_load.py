@@ -12,7 +12,7 @@ from typing import Any
 
 from connection import call_once
 from recorder import Node, Recorder, Route, apply_error
-from records import Export, Request
+from records import UPDATED_PREFIX, Export, Request
 from replies import parse_value_id
 from resp import Argument, ErrorReply
 from workload import Signals, repeat_action, wait_until_resumed
@@ -23,6 +23,11 @@ PAGE_ROW_COUNT = 1000
 
 class CopyEndedError(Exception):
     """The load is stopping, or a node has rejected the cursor."""
+
+
+def store_value_id(value_ids: dict[str, str | None], key: str, value: bytes | None) -> None:
+    if not key.startswith(UPDATED_PREFIX):
+        value_ids[key] = parse_value_id(key, value)
 
 
 class MirrorLoad:
@@ -55,7 +60,7 @@ class MirrorLoad:
         while not is_caught_up:
             self._cursor, is_caught_up, rows = await self._read_page("CHANGES", self._cursor)
             for key, value, _ in rows:
-                value_ids[key.decode()] = parse_value_id(key.decode(), value)
+                store_value_id(value_ids, key.decode(), value)
         self._cursor_ns = start_ns
 
     async def _scan_rows(self) -> dict[str, str | None]:
@@ -63,7 +68,7 @@ class MirrorLoad:
         while True:
             cursor, fields = await self._read_page("CSCAN", cursor, "WITHVALUES")
             for key, value in zip(fields[::2], fields[1::2]):
-                value_ids[key.decode()] = parse_value_id(key.decode(), value)
+                store_value_id(value_ids, key.decode(), value)
             if cursor == b"0":
                 return value_ids
 

@@ -14,6 +14,11 @@ FIRST_LIVE_VERSION = 0x16345785D8A00000
 CORRUPT_VALUE_ID = "corrupt"
 # Stands for any value: EXISTS and DEL report only that the key has one.
 PRESENT_VALUE_ID = "present"
+# The keys of update_load.py have checks of their own. Feeds and exports leave them out.
+UPDATED_PREFIX = "updated:"
+COUNTER_PREFIX = f"{UPDATED_PREFIX}counter:"
+REGISTER_PREFIX = f"{UPDATED_PREFIX}register:"
+EXPIRING_PREFIX = f"{UPDATED_PREFIX}expiring:"
 # Each role but ANONYMOUS names a password file of `cluster secrets`.
 WRITER, READER, ANONYMOUS = "client", "read-only", "anonymous"
 
@@ -73,6 +78,19 @@ def is_purge_bound(read: Read) -> bool:
     return read.value_id is None and read.version is not None and read.version % 8 == 7
 
 
+class KeyOperation(NamedTuple):
+    """One command of update_load.py.
+
+    `argument` is a register's new value, or an expiring key's new deadline as a monotonic time.
+    `result` is the returned number, 1 for `OK`, and 0 for nil or an error.
+    """
+
+    request: Request
+    key: str
+    argument: int
+    result: int
+
+
 class Scan(NamedTuple):
     """A complete SCAN iteration over the keys that start with `prefix`."""
 
@@ -119,6 +137,7 @@ class History:
     requests: list[Request] = field(default_factory=list)
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
+    key_operations: list[KeyOperation] = field(default_factory=list)
     scans: list[Scan] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     feed_passes: list[FeedPass] = field(default_factory=list)
@@ -132,6 +151,7 @@ class History:
         self.requests += other.requests
         self.writes += other.writes
         self.reads += other.reads
+        self.key_operations += other.key_operations
         self.scans += other.scans
         self.exports += other.exports
         self.rejected_cursors += other.rejected_cursors

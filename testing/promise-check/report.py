@@ -18,6 +18,9 @@
   never stale.
 - Plain reads: `GET`, `MGET` and `EXISTS` are never stale, and no read of that kind or write that
   starts after one of them is older than it.
+- Updates: Increments, and `GETSET` beside `SET` and `GET`, are linearizable. None applies twice, or
+  after a definite error. Their availability is printed, and has no limit.
+- Expiry: A key exists until its deadline and no longer, within 25 ms, and never returns.
 - Deadlines: A running node answers a tagged request within 2 s of its deadline.
 - Scans, replies: A scan lists exactly the live keys. Replies have the documented shapes and error
   codes.
@@ -53,6 +56,7 @@ import client_checks
 import order_checks
 import purge_checks
 import safety_checks
+import update_checks
 from bursts import FOLLOWER_DEADLINE_MS
 from records import DEFAULT_CONFIDENCE, OK, Read, Write, is_purge_bound
 from scenario import Recording, Scenario
@@ -96,6 +100,12 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "5 confidence": safety_checks.check_confidence(history.reads, index),
         "5 deadlines": availability.check_deadlines(history.requests, timeline),
         "6 plain reads": order_checks.check_plain_reads(history.reads, index),
+        "7 counters": update_checks.check_counters(history.key_operations),
+        "7 registers": update_checks.check_registers(history.key_operations),
+        "expiry": update_checks.check_expiry(history.key_operations),
+        "reply codes of updates": update_checks.check_replies(
+            history.key_operations, timeline.redirections
+        ),
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
         "backfills": client_checks.check_backfills(index),
@@ -116,6 +126,8 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "coverage": check_coverage(recording, groups, outcomes, control_counts),
         "coverage of the scenario": check_scenario_coverage(recording, scenario),
     }
+    if scenario.has_update_load():
+        checks["coverage of updates"] = update_checks.check_coverage(history.key_operations)
     lines = [
         *describe_traffic(recording, groups, outcomes),
         f"cold bursts: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale",
@@ -235,6 +247,12 @@ def describe_traffic(
         yield f"writes of a key that a {state} client has leased, in ms: {durations_ms}"
     write_outcomes = Counter(write.request.outcome for write in history.writes)
     yield f"{len(history.writes)} writes: {dict(write_outcomes)}"
+    updates = [o for o in history.key_operations if not update_checks.is_read(o)]
+    yield (
+        f"{len(updates)} updates and writes of their keys: "
+        f"{dict(Counter(update.request.outcome for update in updates))}; "
+        f"{len(history.key_operations) - len(updates)} reads of those keys"
+    )
     saved_row_count = sum(w.request.is_bulk and w.request.outcome == OK for w in history.writes)
     yield f"{saved_row_count} bulk rows saved; {recording.sorted_file_count} sorted files ingested"
     refusal_count = sum(

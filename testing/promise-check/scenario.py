@@ -91,6 +91,7 @@ from reshard_faults import ReshardFaults
 from roaming_load import RoamingLoad
 from transfers import Transfers
 from turnover_load import TOMBSTONE_RETENTION_S, TurnoverLoad
+from update_load import UpdateLoad
 from upgrade import Upgrade
 from workload import ITEM_KEYS, Signals, Workload
 
@@ -103,7 +104,9 @@ Phase = Callable[[], Awaitable[None]]
 PhaseSet = Literal[
     "faults", "operations", "replacement", "upgrade", "mixed", "rolling", "purge", "reshard", "moves"
 ]
-LoadType = type[Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad]
+LoadType = type[
+    Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad | UpdateLoad
+]
 
 
 @dataclass(frozen=True)
@@ -125,6 +128,10 @@ class Scenario:
 
     def needs_previous_release(self) -> bool:
         return self.phase_set in ("upgrade", "mixed", "rolling")
+
+    def has_update_load(self) -> bool:
+        """Updates need a finalized upgrade."""
+        return not self.needs_previous_release()
 
     def is_resharding(self) -> bool:
         return self.phase_set in ("reshard", "moves")
@@ -286,6 +293,8 @@ async def run_faults_under_load(
     context = multiprocessing.get_context("spawn")
     signals = Signals(*(context.Event() for _ in Signals._fields))
     load_types: dict[str, LoadType] = dict.fromkeys(scenario.regions, Workload)
+    if scenario.has_update_load():
+        load_types["update"] = UpdateLoad
     if scenario.has_bulk_load:
         load_types["bulk"] = BulkLoad
     if scenario.has_java_load:

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from cluster import Cluster, ClusterError, run_launcher, wait_until
-from records import Export, History, Request, Write
+from records import UPDATED_PREFIX, Export, History, Request, Write
 from replies import build_value, parse_value_id
 
 IMPORTED_ROW_COUNT = 6000
@@ -114,6 +114,8 @@ def read_value_ids(file: Path) -> dict[str, str | None]:
     for line in file.read_bytes().splitlines():
         row = json.loads(line)
         key, value = row["key"], row["value"]
+        if key.startswith(UPDATED_PREFIX):
+            continue
         if key in value_ids:
             raise ClusterError(f"{file} has key {key} twice")
         if row.get("encoding") == "base64" and value.startswith(BASE64_PREFIX):
