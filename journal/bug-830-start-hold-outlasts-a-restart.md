@@ -9,4 +9,4 @@ Why some reads wait for longer than one such hold was not traced.
 
 **Untried.** A report could carry the end of the start's hold instead of its length. That changes the peer protocol.
 
-**Test.** `RequestFaultTest.knownIssuePlainReadWaitsForAStartHoldThatHasEnded`. `ReplyCheck` allows this one error in that interval.
+**Test.** `RequestFaultTest.knownIssuePlainReadWaitsForAStartHoldThatHasEnded`. `ReplyCheck` allows this one error in that interval after a voter's start.

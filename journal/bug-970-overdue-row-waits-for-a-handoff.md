@@ -6,4 +6,4 @@ A row past a deadline that is not final can be read only after a rewrite, and a 
 
 The error is explicit, and nothing is lost. A fix could let a closed slot expire rows without a rewrite, since it takes no update either; but the destination's first update would then have to respect what the source reported.
 
-`OverdueRowHandoffTest` shows it. The seeds' availability check leaves out exactly this error for a key that is moving. On links too slow for an update to meet the default deadline, it already left out updates, and now also leaves out `DEADLINE` for a read of an expiring key.
+`OverdueRowHandoffTest` shows it. The seeds' availability check leaves out exactly this error for a key that is moving. On links too slow for an update to meet the default deadline, it already left out updates, and now also leaves out this error.

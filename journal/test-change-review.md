@@ -202,3 +202,20 @@ A model that wrote none of these changes reviewed their diffs. It ran none of th
 | `7bbb0226`, `ac9d3fe2`, `355eb48d`, `16c5fc08` | As strict. Each changes the setup so that the trigger occurs again. |
 | `9f584da6`: `upgrade-mixed` | Replaced by checks of the supported upgrade. It no longer checks that nodes of 0.1.0 and later ones refuse each other. |
 | `df155730`: the cut in `checkout-faults.yaml` comes first | Justified if the overlap left no quorum, as its author reports. The author had not rerun it. |
+
+## The exemptions for updates, upgrades and expiry
+
+A model that wrote none of these exemptions reviewed them, and tightened five. With the first four, seeds 0 to 399 pass, and none had hidden a failure there.
+
+| Exemption | Verdict |
+| --- | --- |
+| The promise check accepts `MOVED` from a stopping node | **Tightened** to reads. Its self-test asserted that a `SET` may get it, and now asserts the opposite. |
+| `UpdateHistory` and the availability check accept the error that asks for `finalize-upgrade` | **Tightened** to requests that were sent while some node lacked the level. The availability check had accepted any `ERR`, for the whole run. |
+| An early `UNKNOWN` on an updated key, while some voter is unhealthy | **Tightened** to the two documented causes: a plain write that an update overtook, and an update whose receipt is lost. |
+| `mayAwaitStartHold`, for bug 830 | **Tightened** from any fault to the start of a voter. The bug showed in 2 of about 15,000 runs, so these seeds say little about the new bound. |
+| `DEADLINE` for a read of an expiring key on slow links | **Tightened** to the error of a read that waited for a rewrite. It had covered every `DEADLINE` of such a key. |
+| An update is not counted if its timeout is below 20 one-way delays | Justified: that is two attempts of five round trips. Updates with the default deadline still count on the standard links, and those with the long timeout on slower ones. |
+| A read of an overdue row in a moving slot, for bug 970 | Weaker, and recorded as a known issue. It covers one error of the moving keys, but during the whole move, although the bug needs a closed slot. |
+
+`ExpiryCheck` now judges a deadline that is not final by the nodes' deadline clocks, and a final one by the shard's time, as [bug 901](bug-901-corrected-wall-clocks-shift-expiry.md) requires.
+It takes those clocks from the product, so only `CorrectedClockExpiryTest` and the promise check compare them with the true time. The author of that change wrote this paragraph.

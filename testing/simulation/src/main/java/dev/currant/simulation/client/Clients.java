@@ -220,7 +220,7 @@ public final class Clients {
    * an overdue row waits for one, its rewrite.
    */
   private boolean hasCountedTimeout(Call call) {
-    if (call.condition == null && !(hasExpiringKey(call) && call.errorCode == ErrorCode.DEADLINE)) {
+    if (call.condition == null && !call.errorMessage.equals(ErrorDetails.EXPIRY_UNCONFIRMED)) {
       return call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS;
     }
     long longestDelayNanos =
