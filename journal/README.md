@@ -71,6 +71,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Comparing with other stores](peer-comparison.md)
 - [Peer security](peer-security.md)
 - [An independent check of the promises](promise-check.md)
+- [Updates and expiry in the promise check](update-promise-check.md)
 - [Client TLS and roles](client-security.md)
 - [Named users](named-users.md)
 - [Rotating secrets](rotation.md)
