@@ -28,6 +28,7 @@ class DistributedBenchTest {
       traffic:
         - {kind: standard, reads_per_s: 500, writes_per_s: 50, read_regions: c, write_regions: a}
         - {kind: sale, reads_per_s: 200, writes_per_s: 100, read_regions: c, write_regions: a, confidence: 0}
+        - {kind: standard, name: plain, client: shared, reads_per_s: 200, writes_per_s: 0}
         - {kind: checkout, stock: 30, writes_per_s: 60, reads_per_s: 60}
       limits: {read_p99_ms: off, error_percent: off, min_worst_window_stale_reads: 50}
       """;

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * sent after another's acknowledgement has the higher version. Versions are unique per key.
  */
 final class DurabilityCheck {
+  /** Stands for the unknown version of a value from before the history. */
+  static final long EARLIER_VERSION = 1;
+
   private final VerdictBuilder verdict = new VerdictBuilder(Promise.DURABILITY);
   private final PagedLongArray acknowledgedVersions = new PagedLongArray();
   private final BitSet verifiedKeys = new BitSet();
@@ -38,7 +41,7 @@ final class DurabilityCheck {
    * earlier version is unknown, and counts as the lowest possible.
    */
   long getAcknowledgedVersion(int keyIndex) {
-    return Math.max(acknowledgedVersions.getValue(keyIndex), keyIndex < catalogKeyCount ? 1 : 0);
+    return Math.max(acknowledgedVersions.getValue(keyIndex), keyIndex < catalogKeyCount ? EARLIER_VERSION : 0);
   }
 
   /** Returns whether a write of this history with at most {@code version} has been acknowledged. */

@@ -47,7 +47,7 @@ final class PlainReadResolver {
   /** Resolves an answer that is not nil. */
   VersionRange resolveValue(ReadRecord read) {
     if (read.writeId() == ReadRecord.EARLIER_VALUE) {
-      return VersionRange.BEFORE_ALL_WRITES;
+      return new VersionRange(Versions.NEVER_WRITTEN, DurabilityCheck.EARLIER_VERSION);
     }
     long version = writtenValues.findVersion(read);
     return version == Versions.NEVER_WRITTEN

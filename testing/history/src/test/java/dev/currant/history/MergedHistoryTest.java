@@ -76,6 +76,13 @@ class MergedHistoryTest {
         .containsExactly(Promise.CERTAIN_READS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-100, true", "100, false"})
+  void plainReadMayReturnEarlierValueUntilAWriteIsAcknowledged(long sentNanos, boolean isKept) {
+    parts.get(1).addRead(ReadRecord.createPlainRead(sentNanos, sentNanos + 1, 0, 0, EARLIER_VALUE));
+    assertThat(mergeParts(0).findBrokenVerdicts().isEmpty()).isEqualTo(isKept);
+  }
+
   @Test
   void rejectsEarlierValueWithLaterVersion() {
     parts.get(1).addRead(createRead(100, EARLIER_VALUE, WRITTEN_VERSION, ReadPath.WATERMARK));
