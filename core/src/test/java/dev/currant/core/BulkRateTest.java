@@ -65,6 +65,23 @@ class BulkRateTest {
     }
   }
 
+  /** Bug 1110. At the full rate, the log that the replica needs ends before it has caught up. */
+  @Test
+  void catchUpOfAReplicaLowersTheRate() {
+    Load load = new Load(/* bulk= */ true, /* hasReads= */ false);
+    MemoryHost laggingHost = load.shard.hosts.getLast();
+    laggingHost.fetchStalled = true;
+    load.shard.isLinkCut = (_, receiverIndex) -> receiverIndex == 2;
+    DoubleSupplier rateBefore = load.runFor(8000);
+    load.shard.isLinkCut = (_, _) -> false;
+    var _ = load.runFor(1500);
+    DoubleSupplier rateInCatchUp = load.runFor(500);
+    var _ = load.runFor(200);
+
+    assertThat(laggingHost.replica.describeStatus()).doesNotContainEntry("catch_up_donor_index", "-1");
+    assertThat(rateInCatchUp.getAsDouble()).isPositive().isLessThan(rateBefore.getAsDouble() / 2);
+  }
+
   /** Ordinary writes keep a short queue, so their rate is the capacity. */
   private static double measureUtilization(int packetsPerMillisecond) {
     return measureRate(/* bulk= */ true, packetsPerMillisecond)

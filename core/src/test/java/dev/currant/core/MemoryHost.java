@@ -1,5 +1,6 @@
 package dev.currant.core;
 
+import dev.currant.core.spi.RowBatchTransport;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.currant.core.api.ReadResult;
@@ -55,6 +56,9 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
 
   boolean isProofWithdrawn;
 
+  /** By default, it loses all rows. */
+  RowBatchTransport batchTransport = (_, _, _) -> {};
+
   /** Runs after each read of a row. */
   Runnable rowReadListener = () -> {};
 
@@ -79,7 +83,7 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
             random,
             tasks::add,
             transport,
-            (_, _, _) -> {},
+            (peerIndex, stagingId, batch) -> batchTransport.sendBatch(peerIndex, stagingId, batch),
             this,
             this,
             this,

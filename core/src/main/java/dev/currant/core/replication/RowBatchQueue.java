@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.api.ReplicaConfig;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
@@ -45,6 +46,11 @@ final class RowBatchQueue {
     this.peers = peers;
   }
 
+  /** Returns the most bytes of rows that one voter sends ahead of their stamps. */
+  static long computeWindowBytes(ReplicaConfig config) {
+    return config.streamBufferBytes() / 2;
+  }
+
   /** A batch whose timeout is too short for one more round trip does not wait for the peers. */
   void addBatch(WriteRequest write, long nowNanos) {
     long maxWaitNanos = (write.deadlineNanos - write.submitNanos) / 4;
@@ -72,7 +78,7 @@ final class RowBatchQueue {
     }
     double maxBytes =
         Math.min(
-            local.config.streamBufferBytes() / 2.0,
+            (double) computeWindowBytes(local.config),
             bytesPerSecond
                 * (peers.getLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS)
                 / SECOND);

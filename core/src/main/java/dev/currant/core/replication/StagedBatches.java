@@ -59,12 +59,14 @@ public final class StagedBatches {
     this.replicator = replicator;
     this.follower =
         local.config.isReadReplica() ? new StreamFollower(local, table, replicator) : null;
-    this.maxBytes = local.config.streamBufferBytes();
+    // Each voter sends one window ahead. One more covers the batches whose stamps are in transit.
+    int senderCount = local.config.replicaCount() - (local.config.isReadReplica() ? 0 : 1);
+    this.maxBytes = (senderCount + 1) * RowBatchQueue.computeWindowBytes(local.config);
   }
 
   /** Keeps {@code rows} if there is room, and then tells every peer. Thread-safe. */
   public void stageBatch(long stagingId, RowBatch rows) {
-    if (sizeBytes.getAndAdd(rows.getSizeBytes()) > 2 * maxBytes) {
+    if (sizeBytes.getAndAdd(rows.getSizeBytes()) > maxBytes + local.config.streamBufferBytes()) {
       sizeBytes.addAndGet(-rows.getSizeBytes());
     } else {
       local.executeUnlessStopped(() -> addBatch(stagingId, rows));

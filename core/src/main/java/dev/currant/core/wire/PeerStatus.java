@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
  * @param heartbeatMode how often the sender needs heartbeats
  * @param hasReads whether the sender has answered reads recently
- * @param pausesBulk whether the sender's disk needs a pause in bulk writes
+ * @param pausesBulk whether the sender's disk or catch-up needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
  * @param causalOffsetNanos the part of {@code shardOffsetNanos} that rests on no estimate
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
