@@ -166,7 +166,9 @@ final class PacketSender {
         .createStatus(
             heartbeats.getLocalMode(),
             parts.bulkPacer.hasLocalReads(nowNanos),
-            parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause() || parts.catchUp.getDonorIndex() >= 0,
+            parts.commit.isBulkLimitExceeded()
+                || local.environment.rowStore().needsBulkPause()
+                || parts.catchUp.getDonorIndex() >= 0,
             parts.commit.getRestartClock(),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, load),

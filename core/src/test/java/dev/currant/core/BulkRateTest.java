@@ -78,7 +78,8 @@ class BulkRateTest {
     DoubleSupplier rateInCatchUp = load.runFor(500);
     var _ = load.runFor(200);
 
-    assertThat(laggingHost.replica.describeStatus()).doesNotContainEntry("catch_up_donor_index", "-1");
+    assertThat(laggingHost.replica.describeStatus())
+        .doesNotContainEntry("catch_up_donor_index", "-1");
     assertThat(rateInCatchUp.getAsDouble()).isPositive().isLessThan(rateBefore.getAsDouble() / 2);
   }
 

@@ -1,6 +1,5 @@
 package dev.currant.core;
 
-import dev.currant.core.spi.RowBatchTransport;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.currant.core.api.ReadResult;
@@ -22,6 +21,7 @@ import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowAttributes;
+import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.protocol.ErrorCode;

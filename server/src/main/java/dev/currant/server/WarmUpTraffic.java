@@ -32,6 +32,7 @@ final class WarmUpTraffic {
   private static final long POLL_NANOS = 10_000_000;
   private static final int READ_TIMEOUT_MILLIS = 15_000;
   private static final int KEY_COUNT = 512;
+  private static final int UPDATED_KEY_COUNT = 8;
   private static final int MAX_VALUE_BYTES = 300;
 
   /** Takes many datagrams. */
@@ -175,15 +176,19 @@ final class WarmUpTraffic {
     } else if (choice < 15) {
       addWrite(command);
       command.addAll(List.of("AFTER", "0", "BEFORE", "" + (Long.MAX_VALUE - 1)));
-    } else if (choice < 25) {
+    } else if (choice < 20) {
+      command.addAll(createUpdate());
+      command.addAll(List.of("REQUESTID", "" + random.nextLong(1, Long.MAX_VALUE)));
+      command.addAll(List.of("AFTER", "0", "BEFORE", "" + (Long.MAX_VALUE - 1)));
+    } else if (choice < 30) {
       command.addAll(List.of("CMGET", "" + PAGE_KEY_COUNT));
       for (int index = 0; index < PAGE_KEY_COUNT; index++) {
         command.add(createKey());
       }
     } else {
-      command.addAll(List.of("CGET", createKey()));
-      if (choice < 28) {
-        command.addAll(choice == 25 ? List.of("QUORUM") : List.of("CONFIDENCE", "0.99"));
+      command.addAll(List.of("CGET", choice < 90 ? createKey() : createUpdatedKey()));
+      if (choice < 33) {
+        command.addAll(choice == 30 ? List.of("QUORUM") : List.of("CONFIDENCE", "0.99"));
       }
     }
     command.addAll(List.of("DEADLINE", "1000", "LOCAL", "CLOCK", "" + clock));
@@ -201,6 +206,23 @@ final class WarmUpTraffic {
       command.addAll(List.of(createKey(), createValue()));
     }
     command.add("BULK");
+  }
+
+  /** Counters with and without stock, hashes, and keys that expire. */
+  private List<String> createUpdate() {
+    String suffix = "" + random.nextInt(UPDATED_KEY_COUNT);
+    return switch (random.nextInt(8)) {
+      case 0 -> List.of("CINCRBY", "counter:" + suffix, "4");
+      case 1 -> List.of("CUPDATE", "4", "HSET", "hash:" + suffix, "price", "" + random.nextInt());
+      case 2 -> List.of("CINCRBY", "hash:" + suffix, "1", "FIELD", "stock");
+      case 3 -> List.of("CUPDATE", "4", "PSETEX", "expiring:" + suffix, "200", createValue());
+      default -> List.of("CINCRBY", "counter:" + suffix, "-1", "MIN", "0");
+    };
+  }
+
+  private String createUpdatedKey() {
+    return List.of("counter:", "hash:", "expiring:").get(random.nextInt(3))
+        + random.nextInt(UPDATED_KEY_COUNT);
   }
 
   /** The training values have no digits, so some values need escape codes or do not compress. */

@@ -1,9 +1,9 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.api.ReplicaConfig;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
+import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;

@@ -41,7 +41,8 @@ final class DurabilityCheck {
    * earlier version is unknown, and counts as the lowest possible.
    */
   long getAcknowledgedVersion(int keyIndex) {
-    return Math.max(acknowledgedVersions.getValue(keyIndex), keyIndex < catalogKeyCount ? EARLIER_VERSION : 0);
+    return Math.max(
+        acknowledgedVersions.getValue(keyIndex), keyIndex < catalogKeyCount ? EARLIER_VERSION : 0);
   }
 
   /** Returns whether a write of this history with at most {@code version} has been acknowledged. */
