@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.Limits;
+import dev.currant.server.io.AbandonmentDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,19 +49,18 @@ final class UpdateCommandsTest {
   void pipelinesInThreeRegionsSellEachUnitOnce(int shard) throws IOException {
     String key = cluster.findKey("stock", shard);
     client.runCommand("HSET", key, "stock", "5000");
-    String pipeline =
-        TestClient.encodeCommand("CINCRBY", key, "-1", "FIELD", "stock", "MIN", "0").repeat(2000);
+    String decrement = TestClient.encodeCommand("CINCRBY", key, "-1", "FIELD", "stock", "MIN", "0");
 
     List<Long> soldUnits = new ArrayList<>();
     try (TestClient second = cluster.connectTo("b0");
         TestClient third = cluster.connectTo("c0")) {
       List<TestClient> buyers = List.of(client, second, third);
       for (TestClient buyer : buyers) {
-        buyer.sendText(pipeline);
+        buyer.sendText(decrement.repeat(2000));
       }
       for (TestClient buyer : buyers) {
         List<Long> units =
-            buyer.readReplies(2000).stream()
+            readExecutedReplies(buyer, decrement, 2000).stream()
                 .filter(
                     reply ->
                         !reply.equals("-CONFLICT the result would be below MIN; the value is 0"))
@@ -74,6 +74,18 @@ final class UpdateCommandsTest {
     assertThat(soldUnits.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, 5000).boxed().toList());
     assertThat(client.getText("HGET", key, "stock")).isEqualTo("0");
+  }
+
+  /** On a busy machine, a node refuses the writes that waited through a pause. Resends those. */
+  private static List<Object> readExecutedReplies(TestClient buyer, String command, int count)
+      throws IOException {
+    List<Object> replies = new ArrayList<>(buyer.readReplies(count));
+    for (int resendCount = 0; resendCount < 3; resendCount++) {
+      replies.removeIf(("-UNAVAILABLE " + AbandonmentDetector.DELAYED_WRITE_MESSAGE)::equals);
+      buyer.sendText(command.repeat(count - replies.size()));
+      replies.addAll(buyer.readReplies(count - replies.size()));
+    }
+    return replies;
   }
 
   @ParameterizedTest
