@@ -67,8 +67,35 @@ A table could be deleted only after every row and log record with it is gone. Ea
 
 ## Leads
 
-- Symbols of 32 bytes, written by one vector store.
+- Symbols of 32 bytes, written by one vector store. The Vector API is still an incubator module.
 - Keep the most read rows uncompressed: under Zipf traffic, most reads would then decode nothing.
 - Encode the rows of a bulk batch on another thread than the replica's.
 - Rows that were cached before the first table stay uncompressed until they are written again: 0.4 to 0.5% of the rows above.
 - In a full cache, a value that encodes longer than its predecessor needs a new record. The effect on evictions was not measured.
+
+## Codes of 12 bits
+
+In a node, decoding took 31% of an `MGET` of `bench`'s offers, which have a hexadecimal id and a title and need 64 codes. The loop is bound by its instructions. One JVM, lowest of 120 passes, ns for one offer:
+
+| Decoder of 8-bit codes | ns |
+| --- | --- |
+| As it was | 147 |
+| Four codes from one load, with a test for escapes; also with a test of the end after each code | 110; 115 |
+| The same, reading the table from its fields | 164: ZGC checks each load of a reference |
+| Eight codes from one load | 129 |
+| `sun.misc.Unsafe`, without any check or escape | 78. Not kept: the JDK is removing it. |
+
+So the codes had to become fewer. A table now has 4,096 symbols, of which 256 are the single bytes, so there is no escape either. The encoder tries prefixes of 8, 5, 3 and 2 bytes in one hash table.
+Each cell is offers / packages; times are the lowest of 80 passes.
+
+| Codes, and training values | Bytes | Decoding, ns | Encoding, ns |
+| --- | --- | --- | --- |
+| 8 bits, 256 | 65 / 67 | 149 / 165 | 826 / 922 |
+| 12 bits, 256 | 60 / 68 | 104 / 104 | 993 / 1,155 |
+| **12 bits, 1,024** | 54 / 57 | 93 / 94 | 844 / 1,035 |
+| 12 bits, 2,048 | 52 / 55 | 93 / 99 | 833 / 1,255 |
+
+Twelve rounds, a minimum pair count of 2, and a bonus for short symbols each changed the size by under 2%. A training now takes about 60 ms, so steady values get one per 128 MiB. Compression starts after 2 MiB, not 1.
+
+In a node ([method](read-loop.md#method), 15 turns), `MGET` went from 0.71 of Valkey's rate to 1.03 for offers, and from 0.80 to 1.14 for packages. Rows went from 142 and 137 bytes to 130 and 133.
+The cache alone reads a prefetched offer in 267 ns instead of 347, and a random value in 186 with either codec.

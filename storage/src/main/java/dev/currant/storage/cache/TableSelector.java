@@ -21,8 +21,8 @@ final class TableSelector {
   /** A table replaces another only if its ratio is below this multiple of the other's. */
   private static final double REQUIRED_IMPROVEMENT = 0.9;
 
-  /** A training takes about 10 ms. While the ratio is steady, one of this many samples gets one. */
-  private static final int MAX_TRAINING_INTERVAL = 32;
+  /** A training takes about 60 ms. While the ratio is steady, one of this many samples gets one. */
+  private static final int MAX_TRAINING_INTERVAL = 64;
 
   /** Each scan step visits 1,024 index cells. */
   private static final int SCAN_STEPS_PER_UPDATE = 128;

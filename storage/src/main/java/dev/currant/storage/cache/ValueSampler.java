@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Keeps a random sample of about the last MiB of cached values. Thread-safe. */
+/** Keeps a random sample of about the last 2 MiB of cached values. Thread-safe. */
 final class ValueSampler {
-  private static final int SAMPLE_COUNT = 512;
+  private static final int SAMPLE_COUNT = 2048;
   private static final int MAX_SAMPLE_BYTES = 256;
-  private static final int MEAN_INTERVAL_BYTES = 2048;
+  private static final int MEAN_INTERVAL_BYTES = 1024;
 
   private final byte[][] samples = new byte[SAMPLE_COUNT][];
   private long newSampleCount;

@@ -8,7 +8,7 @@
  *   <li>A row costs a 32-byte header, padding to 8 bytes, and 10 to 27 bytes of index. The index
  *       takes at most a twelfth of the cache, which limits it to one row per 120 bytes.
  *   <li>A value of 16 bytes to 8 KiB is compressed if that saves a quarter. {@code TableSelector}
- *       trains at most 63 symbol tables, each of 80 KiB of heap, on the values that enter the
+ *       trains at most 63 symbol tables, each of 132 KiB of heap, on the values that enter the
  *       cache.
  *   <li>Written rows enter the cache without a disk read. After a start or a snapshot, background
  *       threads fill it from RocksDB. If the database exceeds half of the cache, they also load the

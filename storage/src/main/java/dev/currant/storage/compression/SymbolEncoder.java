@@ -9,7 +9,7 @@ public final class SymbolEncoder {
   public static final int MAX_VALUE_BYTES = 8192;
 
   /** The encoder stops once its output is this much longer than the input that it has consumed. */
-  private static final int MAX_EXPANSION_BYTES = 24;
+  private static final int MAX_EXPANSION_BYTES = 16;
 
   private final byte[] paddedValue = new byte[MAX_VALUE_BYTES + Symbol.MAX_BYTES];
   private final byte[] codes = new byte[MAX_VALUE_BYTES];
@@ -30,19 +30,20 @@ public final class SymbolEncoder {
     System.arraycopy(value, 0, paddedValue, 0, value.length);
     int maxSize = value.length * 3 / 4;
     int size = 0;
-    for (int offset = 0; offset < value.length; ) {
+    for (int offset = 0, codeCount = 0; offset < value.length; codeCount++) {
       int code = table.findCode(paddedValue, offset);
-      codes[size++] = (byte) code;
-      if (code == SymbolTable.ESCAPE_CODE) {
-        codes[size++] = paddedValue[offset];
-        if (size > offset + MAX_EXPANSION_BYTES) {
-          return value.length;
-        }
-      }
-      if (size > maxSize) {
-        return value.length;
+      // Two codes share three bytes, in little-endian order.
+      if (codeCount % 2 == 0) {
+        codes[size++] = (byte) code;
+        codes[size++] = (byte) (code >>> Byte.SIZE);
+      } else {
+        codes[size - 1] |= (byte) (code << 4);
+        codes[size++] = (byte) (code >>> 4);
       }
       offset += table.getLength(code);
+      if (size > Math.min(maxSize, offset + MAX_EXPANSION_BYTES)) {
+        return value.length;
+      }
     }
     return size;
   }

@@ -1,8 +1,7 @@
 package dev.currant.storage.compression;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -10,59 +9,74 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Maps one-byte codes to at most 255 symbols. {@link #ESCAPE_CODE} precedes a literal byte, so any
- * table encodes any value. An encoding has no terminator: decoding needs the value's length, and
- * truncates the last symbol to it. Immutable.
+ * Maps 12-bit codes to symbols. The first 256 codes are the single bytes, so any table encodes any
+ * value. An encoding has no terminator: decoding needs the value's length, and truncates the last
+ * symbol to it. Immutable. See journal/cache-compression.md.
  */
 public final class SymbolTable {
-  /** Has no symbol, and so compresses nothing. */
+  /** Has no symbol of several bytes, and so compresses nothing. */
   public static final SymbolTable EMPTY = new SymbolTable(List.of());
 
-  static final int ESCAPE_CODE = 255;
-  static final int CODE_COUNT = 256;
+  static final int CODE_BITS = 12;
+  static final int CODE_COUNT = 1 << CODE_BITS;
+  static final int BYTE_CODE_COUNT = 256;
+
+  private static final int CODE_MASK = CODE_COUNT - 1;
+
+  /** The decoder loads one word for this many codes. */
+  private static final int CODES_PER_STEP = 4;
+
+  private static final int BYTES_PER_STEP = CODES_PER_STEP * CODE_BITS / Byte.SIZE;
 
   /** Symbols of at least these lengths are found by the hash of a prefix of that length. */
-  private static final int LONG_PREFIX_BYTES = 6;
+  private static final int LONG_PREFIX_BYTES = 8;
 
-  private static final int MEDIUM_PREFIX_BYTES = 3;
-  private static final int BUCKET_BITS = 12;
+  private static final int MEDIUM_PREFIX_BYTES = 5;
+  private static final int SHORT_PREFIX_BYTES = 3;
+  private static final int PAIR_BYTES = 2;
+  private static final int BUCKET_BITS = 15;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** In a bucket. The symbol with this code is one byte, which needs no bucket. */
+  private static final char NO_CODE = 0;
+
+  private static final ValueLayout.OfLong CODE_WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The low and the high word of each code's symbol. */
   private final long[] words = new long[2 * CODE_COUNT];
 
-  private final long[] masks = new long[2 * CODE_COUNT];
-
   /** At least 1, also for unused codes, so that decoding arbitrary bytes terminates. */
-  private final byte[] lengths = createFilledArray(CODE_COUNT, 1);
+  private final byte[] lengths = new byte[CODE_COUNT];
 
-  private final byte[] longCodes = createFilledArray(1 << BUCKET_BITS, ESCAPE_CODE);
-  private final byte[] mediumCodes = createFilledArray(1 << BUCKET_BITS, ESCAPE_CODE);
-
-  /** For each pair of bytes, the code of the longest symbol that is a prefix of the pair. */
-  private final byte[] shortCodes = createFilledArray(1 << Short.SIZE, ESCAPE_CODE);
+  /** By the hash of a prefix and its length: the code of one symbol with that prefix. */
+  private final char[] buckets = new char[1 << BUCKET_BITS];
 
   /** Takes {@code candidates} in order, and skips those whose hash bucket is occupied. */
   SymbolTable(List<Symbol> candidates) {
+    Arrays.fill(lengths, (byte) 1);
     int code = 0;
-    for (int index = 0; index < candidates.size() && code < ESCAPE_CODE; index++) {
+    for (; code < BYTE_CODE_COUNT; code++) {
+      words[2 * code] = code;
+    }
+    for (int index = 0; index < candidates.size() && code < CODE_COUNT; index++) {
       Symbol symbol = candidates.get(index);
-      if (indexSymbol(symbol, (byte) code)) {
+      int bucket = computeBucket(symbol.lowWord(), getPrefixBytes(symbol.length()));
+      if (buckets[bucket] == NO_CODE) {
+        buckets[bucket] = (char) code;
         words[2 * code] = symbol.lowWord();
         words[2 * code + 1] = symbol.highWord();
-        masks[2 * code] = Symbol.computeMask(symbol.length());
-        masks[2 * code + 1] = Symbol.computeMask(symbol.length() - Long.BYTES);
         lengths[code++] = (byte) symbol.length();
       }
     }
   }
 
   /**
-   * Decodes {@code valueLength} bytes. Whatever {@code source} contains, this reads at most twice
-   * that many bytes. It may overwrite and restore the 16 bytes of {@code target} after the value,
-   * so no other thread may use them meanwhile.
+   * Decodes {@code valueLength} bytes. Whatever {@code source} contains, this reads at most 8 bytes
+   * more than twice that many. It may overwrite and restore the 16 bytes of {@code target} after
+   * the value, so no other thread may use them meanwhile.
    */
   public void decodeValue(
       MemorySegment source, long sourceOffset, byte[] target, int targetOffset, int valueLength) {
@@ -73,40 +87,32 @@ public final class SymbolTable {
     }
     long lowTrailer = (long) WORD.get(target, end);
     long highTrailer = (long) WORD.get(target, end + Long.BYTES);
-    long[] symbolWords = words;
-    byte[] symbolLengths = lengths;
-    long input = sourceOffset;
-    for (int output = targetOffset; output < end; ) {
-      int code = Byte.toUnsignedInt(source.get(JAVA_BYTE, input++));
-      WORD.set(target, output + Long.BYTES, symbolWords[2 * code + 1]);
-      WORD.set(target, output, symbolWords[2 * code]);
-      if (code == ESCAPE_CODE) {
-        target[output] = source.get(JAVA_BYTE, input++);
-      }
-      output += symbolLengths[code];
-    }
+    decodeWithOverrun(source, sourceOffset, target, targetOffset, end);
     WORD.set(target, end, lowTrailer);
     WORD.set(target, end + Long.BYTES, highTrailer);
   }
 
   /**
-   * Returns the code of the longest symbol at {@code offset}, or {@link #ESCAPE_CODE}. {@code
-   * input} must have {@link Symbol#MAX_BYTES} bytes from {@code offset}.
+   * Returns the code of a long symbol at {@code offset}, mostly the longest. {@code input} must
+   * have {@link Symbol#MAX_BYTES} bytes from {@code offset}.
    */
   int findCode(byte[] input, int offset) {
     long lowWord = (long) WORD.get(input, offset);
-    int code = Byte.toUnsignedInt(longCodes[computeBucket(lowWord, LONG_PREFIX_BYTES)]);
-    if (code != ESCAPE_CODE
-        && (lowWord & masks[2 * code]) == words[2 * code]
-        && ((long) WORD.get(input, offset + Long.BYTES) & masks[2 * code + 1])
-            == words[2 * code + 1]) {
+    long highWord = (long) WORD.get(input, offset + Long.BYTES);
+    int code = buckets[computeBucket(lowWord, LONG_PREFIX_BYTES)];
+    if (matchesSymbol(code, lowWord, highWord)) {
       return code;
     }
-    code = Byte.toUnsignedInt(mediumCodes[computeBucket(lowWord, MEDIUM_PREFIX_BYTES)]);
-    if (code != ESCAPE_CODE && (lowWord & masks[2 * code]) == words[2 * code]) {
+    code = buckets[computeBucket(lowWord, MEDIUM_PREFIX_BYTES)];
+    if (matchesSymbol(code, lowWord, highWord)) {
       return code;
     }
-    return Byte.toUnsignedInt(shortCodes[(int) lowWord & 0xffff]);
+    code = buckets[computeBucket(lowWord, SHORT_PREFIX_BYTES)];
+    if (matchesSymbol(code, lowWord, highWord)) {
+      return code;
+    }
+    code = buckets[computeBucket(lowWord, PAIR_BYTES)];
+    return matchesSymbol(code, lowWord, highWord) ? code : (int) lowWord & 0xff;
   }
 
   int getLength(int code) {
@@ -117,14 +123,32 @@ public final class SymbolTable {
     return new Symbol(words[2 * code], words[2 * code + 1], lengths[code]);
   }
 
+  /** The arrays are local variables, since ZGC checks each load of a reference. */
+  private void decodeWithOverrun(
+      MemorySegment source, long sourceOffset, byte[] target, int targetOffset, int end) {
+    long[] symbolWords = words;
+    byte[] symbolLengths = lengths;
+    int output = targetOffset;
+    for (long input = sourceOffset; output < end; input += BYTES_PER_STEP) {
+      long codes = source.get(CODE_WORD, input);
+      for (int index = 0; index < CODES_PER_STEP; index++) {
+        int code = (int) (codes >>> (CODE_BITS * index)) & CODE_MASK;
+        WORD.set(target, output + Long.BYTES, symbolWords[2 * code + 1]);
+        WORD.set(target, output, symbolWords[2 * code]);
+        output += symbolLengths[code];
+        if (output >= end) {
+          return;
+        }
+      }
+    }
+  }
+
   private void decodeWithoutOverrun(
       MemorySegment source, long sourceOffset, byte[] target, int targetOffset, int end) {
-    long input = sourceOffset;
-    for (int output = targetOffset; output < end; ) {
-      int code = Byte.toUnsignedInt(source.get(JAVA_BYTE, input++));
-      if (code == ESCAPE_CODE) {
-        target[output] = source.get(JAVA_BYTE, input++);
-      } else if (output <= end - Symbol.MAX_BYTES) {
+    for (int output = targetOffset, bit = 0; output < end; bit += CODE_BITS) {
+      long codes = source.get(CODE_WORD, sourceOffset + bit / Byte.SIZE);
+      int code = (int) (codes >>> (bit % Byte.SIZE)) & CODE_MASK;
+      if (output <= end - Symbol.MAX_BYTES) {
         WORD.set(target, output, words[2 * code]);
         WORD.set(target, output + Long.BYTES, words[2 * code + 1]);
       } else {
@@ -137,39 +161,26 @@ public final class SymbolTable {
     }
   }
 
-  /** Returns false if another symbol occupies the hash bucket of {@code symbol}. */
-  private boolean indexSymbol(Symbol symbol, byte code) {
-    if (symbol.length() == 1) {
-      for (int pair = (int) symbol.lowWord(); pair < shortCodes.length; pair += 1 << Byte.SIZE) {
-        claimBucket(shortCodes, pair, code);
-      }
-      return true;
-    }
-    if (symbol.length() == 2) {
-      shortCodes[(int) symbol.lowWord()] = code;
-      return true;
-    }
-    return symbol.length() < LONG_PREFIX_BYTES
-        ? claimBucket(mediumCodes, computeBucket(symbol.lowWord(), MEDIUM_PREFIX_BYTES), code)
-        : claimBucket(longCodes, computeBucket(symbol.lowWord(), LONG_PREFIX_BYTES), code);
+  private boolean matchesSymbol(int code, long lowWord, long highWord) {
+    long lowDifference = lowWord ^ words[2 * code];
+    int equalBits =
+        lowDifference != 0
+            ? Long.numberOfTrailingZeros(lowDifference)
+            : Long.SIZE + Long.numberOfTrailingZeros(highWord ^ words[2 * code + 1]);
+    return equalBits >= Byte.SIZE * lengths[code] && code != NO_CODE;
   }
 
-  private static boolean claimBucket(byte[] codes, int bucket, byte code) {
-    boolean isFree = codes[bucket] == (byte) ESCAPE_CODE;
-    if (isFree) {
-      codes[bucket] = code;
+  private static int getPrefixBytes(int symbolLength) {
+    if (symbolLength >= MEDIUM_PREFIX_BYTES) {
+      return symbolLength >= LONG_PREFIX_BYTES ? LONG_PREFIX_BYTES : MEDIUM_PREFIX_BYTES;
     }
-    return isFree;
+    return symbolLength >= SHORT_PREFIX_BYTES ? SHORT_PREFIX_BYTES : PAIR_BYTES;
   }
 
   private static int computeBucket(long word, int prefixBytes) {
     long prefix = word << (Long.SIZE - Byte.SIZE * prefixBytes);
-    return (int) ((prefix * HASH_MULTIPLIER) >>> (Long.SIZE - BUCKET_BITS));
-  }
-
-  private static byte[] createFilledArray(int length, int element) {
-    byte[] array = new byte[length];
-    Arrays.fill(array, (byte) element);
-    return array;
+    return (int)
+        ((((prefix ^ (prefix >>> 32)) + prefixBytes) * HASH_MULTIPLIER)
+            >>> (Long.SIZE - BUCKET_BITS));
   }
 }

@@ -18,10 +18,10 @@ import org.junit.jupiter.api.Test;
 class CacheCompressionTest {
   private static final int VALUE_BYTES = 200;
 
-  /** The sampler takes a slice of every value of this length, and 512 slices are a sample. */
-  private static final int SAMPLED_VALUE_BYTES = 2048;
+  /** The sampler takes a slice of every value of this length, and 2,048 slices are a sample. */
+  private static final int SAMPLED_VALUE_BYTES = 1024;
 
-  private static final int SAMPLE_ROW_COUNT = 512;
+  private static final int SAMPLE_ROW_COUNT = 2048;
 
   private RowCache cache = new RowCache(256 << 20, /* hugePages= */ false, 0);
   private long lastVersion;

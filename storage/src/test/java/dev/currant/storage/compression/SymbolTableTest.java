@@ -30,7 +30,7 @@ class SymbolTableTest {
         int size = encoder.encodeValue(table, value);
         if (size < value.length) {
           compressedCount++;
-          assertThat(decodeValue(table, Arrays.copyOf(encoder.getCodes(), size), value.length))
+          assertThat(decodeValue(table, appendRandomWord(encoder.getCodes(), size), value.length))
               .as("seed %d, index %d", seed, index)
               .isEqualTo(value);
         }
@@ -43,10 +43,9 @@ class SymbolTableTest {
   void arbitraryCodesStayWithinBothBuffers() {
     for (SymbolTable table : List.of(SymbolTable.EMPTY, trainTable(createWords()))) {
       for (int length = 0; length < 500; length++) {
-        decodeValue(table, createRandomBytes(2 * length), length);
-        byte[] escapes = new byte[2 * length];
-        Arrays.fill(escapes, (byte) SymbolTable.ESCAPE_CODE);
-        assertThat(decodeValue(table, escapes, length)).isEqualTo(Arrays.copyOf(escapes, length));
+        decodeValue(table, createRandomBytes(2 * length + Long.BYTES), length);
+        assertThat(decodeValue(table, new byte[2 * length + Long.BYTES], length))
+            .isEqualTo(new byte[length]);
       }
     }
   }
@@ -65,7 +64,7 @@ class SymbolTableTest {
   void randomShortAndLongValuesAreNotEncoded() {
     SymbolTable table = SymbolTrainer.trainTable(List.of(new byte[1000]));
 
-    assertThat(encoder.encodeValue(table, new byte[SymbolEncoder.MIN_VALUE_BYTES])).isEqualTo(1);
+    assertThat(encoder.encodeValue(table, new byte[SymbolEncoder.MIN_VALUE_BYTES])).isEqualTo(2);
     for (byte[] value :
         List.of(
             createRandomBytes(200),
@@ -86,7 +85,13 @@ class SymbolTableTest {
     return Arrays.copyOfRange(target, offset, offset + length);
   }
 
-  /** Every alphabet has the bytes 255 and 0, which are also the escape code and the padding. */
+  private byte[] appendRandomWord(byte[] codes, int size) {
+    byte[] paddedCodes = createRandomBytes(size + Long.BYTES);
+    System.arraycopy(codes, 0, paddedCodes, 0, size);
+    return paddedCodes;
+  }
+
+  /** Every alphabet has the bytes 255 and 0, which is also the padding. */
   private List<byte[]> createWords() {
     int alphabetSize = 2 << random.nextInt(8);
     byte[][] words = new byte[random.nextInt(1, 30)][];
