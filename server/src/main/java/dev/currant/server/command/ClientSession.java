@@ -91,6 +91,16 @@ final class ClientSession implements CommandHandler {
   }
 
   @Override
+  public void announceInput(byte[] buffer, int start, int end) {
+    executor.announceInput(buffer, start, end);
+  }
+
+  @Override
+  public void prefetchAnnouncedRows() {
+    executor.prefetchAnnouncedRows();
+  }
+
+  @Override
   public void beginInput(long nowNanos) {
     executor.beginInput(this, nowNanos);
   }

@@ -32,6 +32,7 @@ public final class CommandExecutor {
   private final Dispatcher dispatcher;
   private final SessionToken taggedToken;
   private final RequestSettings settings;
+  private final KeyAnnouncer keyAnnouncer = new KeyAnnouncer();
   private final CommandRecorder recorder;
   private final KeyCommands keyCommands;
   private final ConnectionCommands connectionCommands;
@@ -94,6 +95,21 @@ public final class CommandExecutor {
     return services.credentials();
   }
 
+  /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
+  void announceInput(byte[] buffer, int start, int end) {
+    LocalReplicaView replica = dispatcher.shard.getServingView();
+    if (replica != null) {
+      keyAnnouncer.announceKey(buffer, start, end, replica.prefetcher());
+    }
+  }
+
+  void prefetchAnnouncedRows() {
+    LocalReplicaView replica = dispatcher.shard.getServingView();
+    if (replica != null) {
+      replica.prefetcher().prefetchRows();
+    }
+  }
+
   void beginInput(ClientSession session, long nowNanos) {
     settings.arrivalNanos = nowNanos;
     session.activity.lastInputNanos = nowNanos;
@@ -110,7 +126,8 @@ public final class CommandExecutor {
   void prepareBatch() {
     keyCommands.beginPipeline();
     if (batch.getCommandCount() > 1) {
-      prefetchRows();
+      identifyCommands(dispatcher.shard.getServingView());
+      prefetchAnnouncedRows();
     } else {
       identifyCommands(null);
     }
@@ -119,15 +136,6 @@ public final class CommandExecutor {
   boolean isDiskSlow() {
     ReplicaInstance instance = services.supervisor().getInstance();
     return instance != null && instance.replica().isDiskSlow();
-  }
-
-  /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
-  private void prefetchRows() {
-    LocalReplicaView replica = dispatcher.shard.getServingView();
-    identifyCommands(replica);
-    if (replica != null) {
-      replica.prefetcher().prefetchRows();
-    }
   }
 
   private void identifyCommands(@Nullable LocalReplicaView replica) {

@@ -2,6 +2,15 @@ package dev.currant.server.io;
 
 /** Executes the commands of one connection, on its I/O thread. */
 public interface CommandHandler {
+  /**
+   * Offers input before its turn, so that the cache misses of several connections can overlap. The
+   * bytes need not start with a command.
+   */
+  void announceInput(byte[] buffer, int start, int end);
+
+  /** Follows the {@link #announceInput} calls to all handlers of this thread. */
+  void prefetchAnnouncedRows();
+
   /** Called after input has arrived and before any of it is executed. */
   void beginInput(long nowNanos);
 

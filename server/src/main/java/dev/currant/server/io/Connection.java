@@ -296,8 +296,8 @@ public final class Connection {
     backlog.consumeBytes(backlog.getEnd());
   }
 
-  /** Takes the first {@code length} bytes of the thread's input buffer. */
-  void receiveInput(int length) {
+  /** Keeps no reference to {@code buffer}. */
+  void receiveInput(byte[] buffer, int offset, int length) {
     receivedBytes += length;
     StallDetector stallDetector = thread.getStallDetector();
     stallDetector.countStalls(lastReadNanos);
@@ -308,10 +308,10 @@ public final class Connection {
         lastReadNanos, stallDetector.getRecentGapNanos(), backlog.isEmpty() && !paused);
     quantum.beginQuantum();
     if (backlog.isEmpty()) {
-      int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
-      backlog.appendBytes(thread.inputBuffer, position, length - position);
+      int position = executeCommands(buffer, offset, offset + length, lastReadNanos);
+      backlog.appendBytes(buffer, position, offset + length - position);
     } else {
-      backlog.appendBytes(thread.inputBuffer, 0, length);
+      backlog.appendBytes(buffer, offset, length);
       if (paused && thread.resources.bufferBudget.isUnderPressure()) {
         channel.config().setAutoRead(false);
       }

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.server.security.TlsSession;
 import io.netty.channel.unix.Socket;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
@@ -15,6 +16,13 @@ final class DirectIo {
   /** A reply this large does not wait for others: its system call is a small part of its cost. */
   static final int MAX_QUEUED_SEND_BYTES = 32 << 10;
 
+  /** A longer input has enough keys of its own to prefetch together. */
+  private static final int MAX_STAGED_INPUT_BYTES = 320;
+
+  private static final int MAX_STAGED_PLAINTEXT_BYTES =
+      MAX_STAGED_INPUT_BYTES + TlsSession.MAX_DECRYPTION_EXCESS_BYTES;
+
+  private final byte[] stagingBuffer = new byte[2 * MAX_STAGED_PLAINTEXT_BYTES];
   private final boolean ringEnabled;
   private final IntObjectHashMap<SocketInput> inputsByDescriptor = new IntObjectHashMap<>();
   private final SocketBatch receives;
@@ -85,8 +93,11 @@ final class DirectIo {
     executingInput = true;
     try {
       receives.transferBytes(ring);
+      if (readyInputs.size() > 1) {
+        stageShortInputs();
+      }
       for (int index = 0; index < readyInputs.size(); index++) {
-        readyInputs.get(index).receiveDirectInput(receives, index);
+        readyInputs.get(index).receiveDirectInput(receives, index, stagingBuffer);
       }
     } finally {
       executingInput = false;
@@ -113,6 +124,20 @@ final class DirectIo {
     if (!executingInput) {
       flushSends();
     }
+  }
+
+  /** Overlaps the cache misses of connections that have sent one read each. */
+  private void stageShortInputs() {
+    int offset = 0;
+    for (int index = 0;
+        index < readyInputs.size() && offset <= stagingBuffer.length - MAX_STAGED_PLAINTEXT_BYTES;
+        index++) {
+      int byteCount = receives.getResult(index);
+      if (byteCount > 0 && byteCount <= MAX_STAGED_INPUT_BYTES) {
+        offset = readyInputs.get(index).stageDirectInput(receives, index, stagingBuffer, offset);
+      }
+    }
+    readyInputs.getFirst().prefetchAnnouncedRows();
   }
 
   void flushSends() {

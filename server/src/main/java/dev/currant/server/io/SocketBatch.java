@@ -87,14 +87,17 @@ final class SocketBatch {
     return offsets[index + 1] - offsets[index];
   }
 
-  /** Copies the bytes that a socket received to the beginning of {@code target}. */
-  void copyReceivedBytes(int index, byte[] target) {
-    MemorySegment.copy(buffer, JAVA_BYTE, offsets[index], target, 0, results[index]);
+  /** Copies the bytes that a socket received, and returns their count. */
+  int copyReceivedBytes(int index, byte[] target, int targetOffset) {
+    MemorySegment.copy(buffer, JAVA_BYTE, offsets[index], target, targetOffset, results[index]);
+    return results[index];
   }
 
-  /** As {@link #copyReceivedBytes} for TLS records; returns the length of their plaintext. */
-  int decryptReceivedBytes(int index, TlsSession session, TlsBuffers buffers, byte[] target) {
-    return buffers.decryptBytes(session, buffer, offsets[index], results[index], target);
+  /** As {@link #copyReceivedBytes}, for the plaintext of TLS records. */
+  int decryptReceivedBytes(
+      int index, TlsSession session, TlsBuffers buffers, byte[] target, int targetOffset) {
+    return buffers.decryptBytes(
+        session, buffer, offsets[index], results[index], target, targetOffset);
   }
 
   /** Returns a view of the bytes that a socket did not accept. */

@@ -22,12 +22,15 @@ import org.slf4j.LoggerFactory;
  */
 final class SocketInput extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(SocketInput.class);
+  private static final int NOT_STAGED = -1;
 
   private final Channel channel;
   private final IoThread thread;
   private final Connection connection;
   private @Nullable Socket directSocket;
   private boolean directInputEnded;
+  private int stagedStart = NOT_STAGED;
+  private int stagedEnd;
   private @Nullable TlsSession tlsSession;
 
   /** Whether an earlier handler takes the socket's bytes, and reports the size of its reads. */
@@ -57,8 +60,28 @@ final class SocketInput extends ChannelDuplexHandler {
     return !connection.isPaused() && !directInputEnded && channel.isActive();
   }
 
-  /** Executes the result at {@code index} of {@code receives}. */
-  void receiveDirectInput(SocketBatch receives, int index) {
+  /**
+   * Puts the plaintext of the result at {@code index} into {@code buffer}, and announces it to the
+   * handler. Returns the offset after it.
+   */
+  int stageDirectInput(SocketBatch receives, int index, byte[] buffer, int offset) {
+    stagedStart = offset;
+    stagedEnd = offset;
+    try {
+      stagedEnd += copyPlaintext(receives, index, buffer, offset);
+      connection.getHandler().announceInput(buffer, stagedStart, stagedEnd);
+    } catch (RuntimeException | Error failure) {
+      channel.pipeline().fireExceptionCaught(failure);
+    }
+    return stagedEnd;
+  }
+
+  void prefetchAnnouncedRows() {
+    connection.getHandler().prefetchAnnouncedRows();
+  }
+
+  /** Executes the result at {@code index} of {@code receives}, which may have been staged. */
+  void receiveDirectInput(SocketBatch receives, int index, byte[] stagingBuffer) {
     int byteCount = receives.getResult(index);
     if (byteCount <= 0) {
       // The next poll reports an ended socket again, and Netty then handles it.
@@ -67,13 +90,12 @@ final class SocketInput extends ChannelDuplexHandler {
     }
     connection.beginSocketRead();
     try {
-      if (tlsSession == null) {
-        receives.copyReceivedBytes(index, thread.inputBuffer);
-        passInput(byteCount);
+      if (stagedStart == NOT_STAGED) {
+        passInput(thread.inputBuffer, 0, copyPlaintext(receives, index, thread.inputBuffer, 0));
       } else {
-        passInput(
-            receives.decryptReceivedBytes(
-                index, tlsSession, thread.getTlsBuffers(), thread.inputBuffer));
+        int start = stagedStart;
+        stagedStart = NOT_STAGED;
+        passInput(stagingBuffer, start, stagedEnd - start);
       }
       connection.sendImmediateReplies();
       connection.observeSocketRead(byteCount);
@@ -116,6 +138,8 @@ final class SocketInput extends ChannelDuplexHandler {
         int length = Math.min(data.readableBytes(), IoThread.READ_BYTES);
         data.readBytes(thread.inputBuffer, 0, length);
         passInput(
+            thread.inputBuffer,
+            0,
             tlsSession == null
                 ? length
                 : thread.getTlsBuffers().decryptInPlace(tlsSession, thread.inputBuffer, length));
@@ -152,10 +176,16 @@ final class SocketInput extends ChannelDuplexHandler {
     connection.closeImmediately();
   }
 
+  private int copyPlaintext(SocketBatch receives, int index, byte[] target, int offset) {
+    return tlsSession == null
+        ? receives.copyReceivedBytes(index, target, offset)
+        : receives.decryptReceivedBytes(index, tlsSession, thread.getTlsBuffers(), target, offset);
+  }
+
   /** {@code length} is 0 for an incomplete TLS record, or one without data. */
-  private void passInput(int length) {
+  private void passInput(byte[] buffer, int offset, int length) {
     if (length > 0) {
-      connection.receiveInput(length);
+      connection.receiveInput(buffer, offset, length);
     }
   }
 

@@ -42,15 +42,20 @@ final class TlsBuffers {
   /** Replaces the first {@code length} bytes of {@code buffer} by their plaintext. */
   int decryptInPlace(TlsSession session, byte[] buffer, int length) {
     MemorySegment.copy(buffer, 0, records, JAVA_BYTE, 0, length);
-    return decryptBytes(session, records, 0, length, buffer);
+    return decryptBytes(session, records, 0, length, buffer, 0);
   }
 
   /** Decrypts at most {@link IoThread#READ_BYTES}, and returns the plaintext's length. */
   int decryptBytes(
-      TlsSession session, MemorySegment source, int offset, int length, byte[] target) {
+      TlsSession session,
+      MemorySegment source,
+      int offset,
+      int length,
+      byte[] target,
+      int targetOffset) {
     try {
       int plaintextBytes = session.decryptBytes(source, offset, length, plaintext);
-      MemorySegment.copy(plaintext, JAVA_BYTE, 0, target, 0, plaintextBytes);
+      MemorySegment.copy(plaintext, JAVA_BYTE, 0, target, targetOffset, plaintextBytes);
       return plaintextBytes;
     } catch (SSLException exception) {
       throw new UncheckedIOException(exception);
