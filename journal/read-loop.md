@@ -25,3 +25,24 @@ A `GET` that is alone in its socket met three cache misses in a row, about 8% of
 Parsing all sockets first would need a batch for each of them. A guess needs no state, and cannot change a result.
 
 `GET` went from 1.05 of Valkey's rate to 1.18, over 25 turns.
+
+## The cache's read
+
+Each variant had a class loader of its own in one JVM, with 3 million rows, and they took turns of 20,000 reads in pages of 20. Medians of 300 turns, in ns for one read. The two groups ran at different times.
+
+| Variant | Random | Offers |
+| --- | --- | --- |
+| Before | 197 | 330 |
+| A constant segment of all addresses, in place of each partition's | 165 | 290 |
+| Prefetch one line of every record at a time | 188 | 314 |
+| Prefetch no further than the record's size | 241 | 341 |
+| Prefetch only the first line | 335 | 419 |
+| *Second group:* before | 206 | 256 |
+| **The constant segment with one bounds check for each record and cell, and one line at a time** | 181 | 242 |
+| The same with three lines | 311 | 229 |
+| The same with every second line, leaving the others to the processor | 306 | 342 |
+| The same, loading a record's later lines two reads ahead | 289 | 351 |
+| The same, passing the prefetcher's hash to the read | 167 | 231 |
+
+Loads that run ahead were expected to hide behind the work on earlier rows. They block retirement instead, and overlap only with their own record's.
+Passing the hash would gain 1% of an item, and cross three interfaces; it was not kept.

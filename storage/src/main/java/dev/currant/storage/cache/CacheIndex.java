@@ -1,9 +1,11 @@
 package dev.currant.storage.cache;
 
+import static dev.currant.storage.cache.NativeMemory.PROCESS_MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -30,6 +32,7 @@ final class CacheIndex {
   private final int growthLoadPercent = ThreadLocalRandom.current().nextInt(55, 72);
 
   private final MemorySegment memory;
+  private final long baseAddress;
   private final int maxCellCount;
   private volatile int cellCount;
   private int growthStepsLeft;
@@ -38,6 +41,7 @@ final class CacheIndex {
 
   CacheIndex(MemorySegment memory) {
     this.memory = memory;
+    this.baseAddress = memory.address();
     this.maxCellCount = (int) (memory.byteSize() / (2 * Long.BYTES));
     while (maxCellCount >> (growthStepsLeft + 1) >= MIN_CELL_COUNT) {
       growthStepsLeft++;
@@ -84,7 +88,11 @@ final class CacheIndex {
   }
 
   long getCell(int position) {
-    return (long) CELL.getAcquire(memory, (long) position * Long.BYTES);
+    return (long) CELL.getAcquire(PROCESS_MEMORY, getCellAddress(position));
+  }
+
+  long getCellAddress(int position) {
+    return baseAddress + (long) Objects.checkIndex(position, 2 * maxCellCount) * Long.BYTES;
   }
 
   void setCell(int position, long cell) {

@@ -93,8 +93,7 @@ final class CachePartition {
 
   /** Takes no lock. Returns the process address of the first cell that a lookup reads. */
   long getCellAddress(int hash) {
-    return memory.address()
-        + (long) CacheIndex.getHomePosition(hash, index.getCellCount()) * Long.BYTES;
+    return index.getCellAddress(CacheIndex.getHomePosition(hash, index.getCellCount()));
   }
 
   /** Takes no lock. Returns the process address of a record with {@code hash}, or an unused one. */
@@ -106,7 +105,7 @@ final class CachePartition {
         && CacheIndex.getHash(cell) != hash) {
       position = CacheIndex.getNextPosition(position, cellCount);
     }
-    return recordMemory.address() + CacheIndex.getRecord(cell);
+    return records.getAddress(CacheIndex.getRecord(cell));
   }
 
   synchronized void installRow(

@@ -1,8 +1,11 @@
 package dev.currant.storage.cache;
 
+import static dev.currant.storage.cache.NativeMemory.PROCESS_MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
@@ -13,6 +16,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -44,17 +48,21 @@ final class CacheRecords {
   private static final long HAS_ROW_HEADER = Long.MIN_VALUE;
 
   private static final ValueLayout.OfLong ROW_HEADER_FIELD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final VarHandle MEMORY_WORD = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final MemorySegment memory;
+  private final long baseAddress;
+  private final long recordLimit;
   private final SymbolTables tables;
   private final int[] rowCountByTable = new int[SymbolTables.ID_COUNT];
 
   CacheRecords(MemorySegment memory, SymbolTables tables) {
     this.memory = memory;
+    this.baseAddress = memory.address();
+    this.recordLimit = memory.byteSize() - MAX_TORN_RECORD_BYTES;
     this.tables = tables;
   }
 
@@ -107,20 +115,27 @@ final class CacheRecords {
     return keyLength;
   }
 
+  /** Returns a process address that {@link #MAX_TORN_RECORD_BYTES} of this memory follow. */
+  long getAddress(long record) {
+    return baseAddress + Objects.checkIndex(record, recordLimit);
+  }
+
   boolean hasKey(long record, byte[] keyBuffer, int keyOffset, int keyLength) {
-    if ((memory.get(JAVA_INT, record + LENGTHS_OFFSET) & KEY_LENGTH_MASK) != keyLength) {
+    long address = getAddress(record);
+    if ((PROCESS_MEMORY.get(JAVA_INT_UNALIGNED, address + LENGTHS_OFFSET) & KEY_LENGTH_MASK)
+        != keyLength) {
       return false;
     }
-    long keyStart = record + HEADER_BYTES;
+    long keyStart = address + HEADER_BYTES;
     int index = 0;
     for (; index + Long.BYTES <= keyLength; index += Long.BYTES) {
       long expectedWord = (long) ARRAY_WORD.get(keyBuffer, keyOffset + index);
-      if (memory.get(JAVA_LONG, keyStart + index) != expectedWord) {
+      if (PROCESS_MEMORY.get(JAVA_LONG_UNALIGNED, keyStart + index) != expectedWord) {
         return false;
       }
     }
     for (; index < keyLength; index++) {
-      if (memory.get(JAVA_BYTE, keyStart + index) != keyBuffer[keyOffset + index]) {
+      if (PROCESS_MEMORY.get(JAVA_BYTE, keyStart + index) != keyBuffer[keyOffset + index]) {
         return false;
       }
     }
@@ -129,15 +144,17 @@ final class CacheRecords {
 
   /** Returns the stamp under which {@code row} was copied, or 0 if a writer interfered. */
   int copyRow(long record, Row row) {
-    long stampAndMark = (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
+    long address = getAddress(record);
+    long stampAndMark =
+        (long) MEMORY_WORD.getAcquire(PROCESS_MEMORY, address + STAMP_AND_MARK_OFFSET);
     row.readMark = (int) (stampAndMark >>> 32);
-    long versionField = memory.get(JAVA_LONG, record + VERSION_OFFSET);
+    long versionField = PROCESS_MEMORY.get(JAVA_LONG_UNALIGNED, address + VERSION_OFFSET);
     row.version = versionField & ~HAS_ROW_HEADER;
-    row.writeHistory = getHistory(record);
-    int lengths = memory.get(JAVA_INT, record + LENGTHS_OFFSET);
+    row.writeHistory = PROCESS_MEMORY.get(JAVA_LONG_UNALIGNED, address + HISTORY_OFFSET);
+    int lengths = PROCESS_MEMORY.get(JAVA_INT_UNALIGNED, address + LENGTHS_OFFSET);
     int descriptor = lengths >>> KEY_LENGTH_BITS;
     int valueLength = CachedValue.getValueLength(descriptor);
-    long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
+    long valueStart = address + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
     if ((versionField & HAS_ROW_HEADER) == 0) {
       row.clearAttributes();
     } else {
@@ -149,26 +166,28 @@ final class CacheRecords {
       byte[] target = row.reserveValue(valueLength);
       tables
           .getTable(CachedValue.getTableId(descriptor))
-          .decodeValue(memory, valueStart, target, row.getValueOffset(), valueLength);
+          .decodeValue(PROCESS_MEMORY, valueStart, target, row.getValueOffset(), valueLength);
     } else {
       byte[] target = row.reserveValue(valueLength);
-      MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
+      MemorySegment.copy(
+          PROCESS_MEMORY, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
     }
     VarHandle.acquireFence();
     int stamp = (int) stampAndMark;
-    int finalStamp = (int) (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
+    int finalStamp =
+        (int) (long) MEMORY_WORD.getAcquire(PROCESS_MEMORY, address + STAMP_AND_MARK_OFFSET);
     return stamp == finalStamp && (stamp & 1) == 0 ? stamp : 0;
   }
 
   /** Returns the size of the {@link RowHeader} at {@code start}, which may be torn. */
   private int copyAttributes(long start, Row row) {
-    int flags = Byte.toUnsignedInt(memory.get(JAVA_BYTE, start));
+    int flags = Byte.toUnsignedInt(PROCESS_MEMORY.get(JAVA_BYTE, start));
     row.setAttributes(
         flags,
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)),
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)),
-        memory.get(ROW_HEADER_FIELD, start + RowHeader.computeFinalLeadOffset(flags)));
+        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
+        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)),
+        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)),
+        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeFinalLeadOffset(flags)));
     return RowHeader.computeSize(flags);
   }
 

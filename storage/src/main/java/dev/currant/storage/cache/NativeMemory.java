@@ -18,6 +18,12 @@ public final class NativeMemory {
   /** A multiple of the base page size on every supported platform. */
   static final int PAGE_BYTES = 64 << 10;
 
+  /**
+   * All addresses. The JIT compiler removes most checks of a constant segment, which saves a sixth
+   * of a cached read. The caller bounds the address, and keeps the memory's owner reachable.
+   */
+  static final MemorySegment PROCESS_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;

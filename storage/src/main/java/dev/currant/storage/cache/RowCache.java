@@ -5,6 +5,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.protocol.KeyHash;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,8 +50,12 @@ public final class RowCache implements AutoCloseable {
   /** Takes no lock and allocates nothing. May rarely miss a cached row that is being changed. */
   public boolean readRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     long hash = hashKey(keyBuffer, keyOffset, keyLength);
-    return getPartition(hash).readRow((int) hash, keyBuffer, keyOffset, keyLength, row)
-        && completeHandle(hash, row);
+    try {
+      return getPartition(hash).readRow((int) hash, keyBuffer, keyOffset, keyLength, row)
+          && completeHandle(hash, row);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   /** Waits for any write to the key's partition, so false means that the key is not cached. */

@@ -1,8 +1,8 @@
 package dev.currant.storage.cache;
 
+import static dev.currant.storage.cache.NativeMemory.PROCESS_MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 
 /**
@@ -14,10 +14,7 @@ public final class RowPrefetcher implements KeyPrefetcher {
   public static final int BATCH_KEY_COUNT = 64;
 
   private static final long LINE_BYTES = 64;
-
-  /** A constant segment needs no checks, so more loads fit in the processor's reorder buffer. */
-  private static final MemorySegment PROCESS_MEMORY =
-      MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final int RECORD_LINE_COUNT = 5;
 
   private final RowCache cache;
   private final long[] hashes = new long[BATCH_KEY_COUNT];
@@ -55,28 +52,20 @@ public final class RowPrefetcher implements KeyPrefetcher {
     for (int index = 0; index < keyCount; index++) {
       addresses[index] = cache.getPartition(hashes[index]).getCellAddress((int) hashes[index]);
     }
-    loadAddresses();
+    loadAddresses(0);
     for (int index = 0; index < keyCount; index++) {
       addresses[index] = cache.getPartition(hashes[index]).findRecordAddress((int) hashes[index]);
     }
-    // First lines go alone, so that the page walks of all records overlap.
-    loadAddresses();
-    long sum = 0;
-    for (int index = 0; index < keyCount; index++) {
-      long record = addresses[index];
-      sum +=
-          PROCESS_MEMORY.get(JAVA_BYTE, record + LINE_BYTES)
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + 2 * LINE_BYTES)
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + 3 * LINE_BYTES)
-              + PROCESS_MEMORY.get(JAVA_BYTE, record + 4 * LINE_BYTES);
+    // One line of every record at a time, so that the page walks of all records overlap.
+    for (int line = 0; line < RECORD_LINE_COUNT; line++) {
+      loadAddresses(line * LINE_BYTES);
     }
-    loadedSum += sum;
   }
 
-  private void loadAddresses() {
+  private void loadAddresses(long offset) {
     long sum = 0;
     for (int index = 0; index < keyCount; index++) {
-      sum += PROCESS_MEMORY.get(JAVA_BYTE, addresses[index]);
+      sum += PROCESS_MEMORY.get(JAVA_BYTE, addresses[index] + offset);
     }
     loadedSum += sum;
   }
