@@ -3,8 +3,10 @@
 # docs/performance.md. Needs 6 cores.
 #   profile-traffic.sh mix POLICY       the standard mix at READS_PER_S, on nodes of one core
 #   profile-traffic.sh pages POLICY     only MGET, in closed loop, on the far node
-#   profile-traffic.sh catch-up POLICY  scenarios/catch-up.yaml at that rate, during its load and its recovery
-# KEYS replaces the number of keys, and BASE_PORT the first port.
+#   profile-traffic.sh catch-up POLICY  a node misses an import under that mix: before the kill, during
+#                                       the load, and from the restart on
+# KEYS replaces the number of keys, and BASE_PORT the first port. For catch-up, KEYS is the size of
+# the import, CATALOG_KEYS that of the catalog, and RECOVERY_S the length of the last profile.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 source benchmarks/common.sh
@@ -21,7 +23,7 @@ trap 'wait; ./currant cluster stop --dir "$cluster" &>/dev/null || true; rm -rf 
 # The debug information of inlined code charges the estimator with its callers' work, so its entry
 # points stay calls. That adds their overhead to the result.
 export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints -XX:CompileCommand=quiet'
-for method in ReadScorer::{findToleratedGap,replayRead,tryEstimate} Estimator::{updateHistory,refreshModel}; do
+for method in ReadScorer::{replayRead,tryEstimate,forecastConfidence} Estimator::{updateHistory,rebuildModel}; do
   CURRANT_NODE_JAVA_OPTIONS+=" -XX:CompileCommand=dontinline,*$method"
 done
 # Attaching the profiler later would make the JVM discard its compiled code.
@@ -87,16 +89,46 @@ profile_pages() {
   done
 }
 
+# Profiles the nodes from $3 on until the command $2 succeeds, and labels the results with $1.
+profile_until() {
+  local node
+  declare -A node_pids
+  for node in "${@:3}"; do
+    node_pids[$node]=$(find_node_pid "$node")
+    benchmarks/estimator/run start "${node_pids[$node]}"
+  done
+  until eval "$2" || ! kill -0 "$bench_pid" 2>/dev/null; do sleep 0.2; done
+  for node in "${@:3}"; do
+    echo "$1, $node: $(benchmarks/estimator/run stop "${node_pids[$node]}")"
+  done
+}
+
 profile_catch_up() {
-  sed "s/kind: bulk/kind: import/; s/keys: 50000000.*/keys: ${KEYS:-50000000}}/; /compare_replicas/d" \
-    scenarios/catch-up.yaml >"$run_directory/catch-up.yaml"
+  local recovery_seconds=${RECOVERY_S:-90} end_seconds
+  cat >"$run_directory/catch-up.yaml" <<EOF
+cluster: {shards: 1, rtt_ms: [12, 70, 62]}
+catalog: {min_value_bytes: 50, max_value_bytes: 150, keys: ${CATALOG_KEYS:-1000000}}
+warm_up_s: 10
+duration_s: 3600
+traffic:
+  - {kind: standard}
+  - {kind: import, start_s: 42, keys: ${KEYS:-50000000}}
+faults:
+  - {kind: kill, node: c0, start_s: 40, until_bulk_ends: true}
+EOF
   start_bench "$run_directory/catch-up.yaml"
+  wait_for_output ' 10 s'
+  end_seconds=$((SECONDS + 24))
+  profile_until steady '((SECONDS >= end_seconds))' c0 a0 b0
   wait_for_output 'fault: kill'
-  sleep 8
-  profile_nodes load 10 a0 b0
-  until find_node_pid c0 >/dev/null || ! kill -0 "$bench_pid" 2>/dev/null; do sleep 0.2; done
-  sleep 4
-  for _ in 1 2 3; do profile_nodes catch-up 10 a0 b0 c0; done
+  sleep 1
+  profile_until load 'find_node_pid c0 >/dev/null' a0 b0
+  sleep 2 # jcmd cannot attach earlier.
+  end_seconds=$((SECONDS + recovery_seconds))
+  profile_until catch-up '((SECONDS >= end_seconds))' c0 a0 b0
+  ./currant cluster status --dir "$cluster" || true
+  tail -n 2 "$run_directory/output"
+  kill "$bench_pid"
 }
 
 # Builds the tools before anything is timed.
@@ -104,5 +136,5 @@ benchmarks/estimator/run &>/dev/null || true
 "profile_${1/-/_}"
 if [[ -n ${bench_pid:-} ]]; then
   wait "$bench_pid" || true
-  grep -E 'PASSED|FAILED|BROKEN' "$run_directory/output"
+  grep -E 'PASSED|FAILED|BROKEN' "$run_directory/output" || [[ $1 == catch-up ]]
 fi

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CalibrationFile implements CalibrationStore {
   private static final Logger LOG = LoggerFactory.getLogger(CalibrationFile.class);
-  private static final long WRITE_INTERVAL_NANOS = 1_000_000_000;
+  private static final long WRITE_INTERVAL_NANOS = 10_000_000_000L;
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final Path file;

@@ -33,6 +33,9 @@ public final class ErrorBudget {
   /** A window of mixed confidences has the budget of their mean, which caps every share. */
   private volatile long meanErrorRate = ERROR_RATE_SCALE;
 
+  /** A copy, since every waiting page reads it, and the counter's cache line changes often. */
+  private volatile long totalStaleCount;
+
   private long meanStartAnswerCount;
   private long meanStartErrorRateSum;
 
@@ -76,10 +79,15 @@ public final class ErrorBudget {
   /** Ends a reservation with the result of the audit. */
   public void settleEstimate(double confidence, boolean stale) {
     if (stale) {
-      overallCounter.addStaleRead();
+      addStaleRead();
       countersByConfidence.getOrCreateCounter(confidence).addStaleRead();
     }
     unverifiedCount.decrementAndGet();
+  }
+
+  private synchronized void addStaleRead() {
+    overallCounter.addStaleRead();
+    totalStaleCount = overallCounter.getTotalCount();
   }
 
   /**
@@ -115,7 +123,7 @@ public final class ErrorBudget {
 
   /** Returns how many estimates have failed the audit since the start. */
   public long getTotalStaleCount() {
-    return overallCounter.getTotalCount();
+    return totalStaleCount;
   }
 
   /** Returns whether estimates that failed the audit have stopped estimates at some confidence. */

@@ -10,7 +10,10 @@ public final class Forecast {
   private final double[][] classCurves;
   private final double[] burstCurve;
 
-  /** See {@link SurvivalCounts#computeCurve} and {@link BurstCounts#getCurve}. */
+  /**
+   * See {@link SurvivalCounts#computeCurve} and {@link BurstCounts#getCurve}. A class may have an
+   * empty curve.
+   */
   Forecast(double[][] classCurves, double[] burstCurve) {
     this.classCurves = classCurves;
     this.burstCurve = burstCurve;
@@ -24,6 +27,9 @@ public final class Forecast {
    */
   public double computeConfidence(Row row, long horizonClock, long gapNanos) {
     double[] curve = classCurves[HistoryClasses.findClass(row.version, row.writeHistory)];
+    if (curve.length == 0) {
+      curve = classCurves[HistoryClasses.AGE_ONLY];
+    }
     long ageNanos = AgeBins.computeAge(row.version, horizonClock);
     double hazard =
         interpolateCurve(curve, ageNanos + gapNanos)

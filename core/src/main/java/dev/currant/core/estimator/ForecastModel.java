@@ -11,6 +11,12 @@ final class ForecastModel {
   /** All counts are halved after this many observations: two hours at the full sampling rate. */
   private static final int HALF_LIFE_OBSERVATION_COUNT = 1 << 18;
 
+  /** An observation of a class without a curve counts as this many for the next refresh. */
+  private static final int FIRST_CURVE_WEIGHT = 64;
+
+  /** A curve is computed again after this many observations, and sooner after the start. */
+  private static final int MAX_UNUSED_OBSERVATION_COUNT = 128;
+
   /** Change this with the meaning of any class or bin. */
   private static final int FORMAT_VERSION = 1;
 
@@ -25,8 +31,11 @@ final class ForecastModel {
   /** The observations of each class since its curve was computed. */
   private final int[] newObservationCounts = new int[HistoryClasses.COUNT];
 
-  private final double[][] curves = new double[HistoryClasses.COUNT][];
+  /** Empty for a class whose curve has not been computed; it uses that by age alone. */
+  private final double[][] curves = new double[HistoryClasses.COUNT][0];
+
   private int undecayedObservationCount;
+  private long totalObservationCount;
 
   /** Starts from {@code savedState} if {@link #encodeState} of this format has created it. */
   ForecastModel(BurstCounts burstCounts, byte[] savedState) {
@@ -35,21 +44,26 @@ final class ForecastModel {
     ByteBuffer buffer = ByteBuffer.wrap(savedState);
     if (savedState.length == ENCODED_BYTES && buffer.getInt() == FORMAT_VERSION) {
       undecayedObservationCount = buffer.getInt();
-      Arrays.stream(classCounts).forEach(counts -> counts.decodeCounts(buffer));
+      for (SurvivalCounts counts : classCounts) {
+        counts.decodeCounts(buffer);
+      }
       burstCounts.decodeCounts(buffer);
     }
-    Arrays.setAll(curves, historyClass -> classCounts[historyClass].computeCurve());
+    // At the start no row has a history, so the other curves can follow one at a time.
+    refreshCurve(HistoryClasses.AGE_ONLY);
+    refreshCurve(HistoryClasses.NEVER_WRITTEN);
   }
 
   /** See {@link SurvivalCounts#addObservation}. */
   void addObservation(int historyClass, long startAgeNanos, long endAgeNanos, long writeAgeNanos) {
     classCounts[historyClass].addObservation(startAgeNanos, endAgeNanos, writeAgeNanos);
-    newObservationCounts[historyClass]++;
+    newObservationCounts[historyClass] += curves[historyClass].length == 0 ? FIRST_CURVE_WEIGHT : 1;
     if (historyClass != HistoryClasses.AGE_ONLY && historyClass != HistoryClasses.NEVER_WRITTEN) {
       classCounts[HistoryClasses.AGE_ONLY].addObservation(
           startAgeNanos, endAgeNanos, writeAgeNanos);
       newObservationCounts[HistoryClasses.AGE_ONLY]++;
     }
+    totalObservationCount++;
     if (++undecayedObservationCount >= HALF_LIFE_OBSERVATION_COUNT) {
       undecayedObservationCount = 0;
       Arrays.stream(classCounts).forEach(SurvivalCounts::halveCounts);
@@ -57,7 +71,7 @@ final class ForecastModel {
     }
   }
 
-  /** Computes the curve of the class that has the most new observations. */
+  /** Computes the curve of the class with the most new observations, or its first curve. */
   void refreshOneCurve() {
     int historyClass = 0;
     for (int index = 1; index < HistoryClasses.COUNT; index++) {
@@ -65,10 +79,15 @@ final class ForecastModel {
         historyClass = index;
       }
     }
-    if (newObservationCounts[historyClass] > 0) {
-      newObservationCounts[historyClass] = 0;
-      curves[historyClass] = classCounts[historyClass].computeCurve();
+    if (newObservationCounts[historyClass]
+        > Math.min(MAX_UNUSED_OBSERVATION_COUNT, totalObservationCount / 64)) {
+      refreshCurve(historyClass);
     }
+  }
+
+  private void refreshCurve(int historyClass) {
+    newObservationCounts[historyClass] = 0;
+    curves[historyClass] = classCounts[historyClass].computeCurve();
   }
 
   Forecast buildForecast() {

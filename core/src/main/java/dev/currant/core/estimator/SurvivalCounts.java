@@ -28,19 +28,17 @@ final class SurvivalCounts {
 
   private static final double MAX_WRITE_PROBABILITY = 0.999;
 
-  private final float[] priorHazards = new float[AgeBins.COUNT];
+  private final int historyClass;
   private final float[] writeCounts = new float[AgeBins.COUNT];
 
   /** A probe that starts or ends within a bin counts with that part of the bin. */
   private final float[] atRiskCounts = new float[AgeBins.COUNT];
 
+  /** Empty until the first curve, since computing those of all classes would delay the start. */
+  private float[] priorHazards = {};
+
   SurvivalCounts(int historyClass) {
-    for (int bin = 0; bin < AgeBins.COUNT; bin++) {
-      priorHazards[bin] =
-          (float)
-              HistoryClasses.integratePriorHazard(
-                  historyClass, AgeBins.getStartAgeNanos(bin), AgeBins.getStartAgeNanos(bin + 1));
-    }
+    this.historyClass = historyClass;
   }
 
   /**
@@ -88,6 +86,9 @@ final class SurvivalCounts {
    * octave's hazard, so the curve extends to ages that no row has reached yet.
    */
   double[] computeCurve() {
+    if (priorHazards.length == 0) {
+      priorHazards = computePriorHazards();
+    }
     double[] curve = new double[AgeBins.COUNT + 1];
     double ratio = 1;
     for (int firstBin = 0; firstBin < AgeBins.COUNT; firstBin += AgeBins.BINS_PER_OCTAVE) {
@@ -120,6 +121,17 @@ final class SurvivalCounts {
   void decodeCounts(ByteBuffer source) {
     source.asFloatBuffer().get(writeCounts).get(atRiskCounts);
     source.position(source.position() + ENCODED_BYTES);
+  }
+
+  private float[] computePriorHazards() {
+    float[] hazards = new float[AgeBins.COUNT];
+    for (int bin = 0; bin < AgeBins.COUNT; bin++) {
+      hazards[bin] =
+          (float)
+              HistoryClasses.integratePriorHazard(
+                  historyClass, AgeBins.getStartAgeNanos(bin), AgeBins.getStartAgeNanos(bin + 1));
+    }
+    return hazards;
   }
 
   /** Returns the largest part of {@code bin} that one probe watches. */

@@ -248,7 +248,7 @@ final class GatedReader implements ReplicaReader {
 
   @Override
   public long getStaleEstimateCount() {
-    return context.shared.estimator.getErrorBudget().getTotalStaleCount();
+    return context.scorer.errorBudget.getTotalStaleCount();
   }
 
   @Override

@@ -28,8 +28,8 @@ final class ReadScorer {
   private static final int SAMPLING_STRIDE = 65;
 
   final EstimateAudit audit;
+  final ErrorBudget errorBudget;
 
-  private final ErrorBudget errorBudget;
   private final DoubleConsumer answerCounter;
   private final RowStore rowStore;
   private final HeldKeys heldKeys;

@@ -116,7 +116,8 @@ final class CachePartition {
     int position = findKey(hash, entry.getKey());
     if (position == CacheIndex.NOT_FOUND) {
       diskWriter.accept(entry);
-      long history = updater.updateHistory(0, 0, entry.getVersion());
+      // A bulk write of a new key has no interval to record, and millions of them follow it.
+      long history = mayEvict ? updater.updateHistory(0, 0, entry.getVersion()) : 0;
       if (!uncachedKeys.isNewerThanAll(entry.getVersion())
           || !(mayEvict || policy.hasRoom())
           || !addRow(hash, entry, history)) {
