@@ -30,6 +30,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Shares of the error budget at any number of shards](budget-shares.md)
 - [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
+- [Containers](containers.md)
 - [A region that only reads](reading-regions.md)
 - [The near cache](near-cache.md)
 - [Ordering rules as structure and assertions](ordering-invariants.md)

@@ -182,6 +182,26 @@ class DistributionTest {
   }
 
   @Test
+  void dockerfileCopiesAllThatTheLauncherNeeds(@TempDir Path imageRoot) throws Exception {
+    for (String line : Files.readAllLines(home.resolve("deploy/Dockerfile"))) {
+      if (line.startsWith("COPY ")) {
+        List<String> words = List.of(line.split(" ", -1));
+        Path target = imageRoot.resolve(words.getLast().substring(1));
+        Files.createDirectories(line.endsWith("/") ? target : target.getParent());
+        for (String source : words.subList(1, words.size() - 1)) {
+          ExternalProgram.runProgram(
+              ExternalProgram.createBuilder("cp", "-R", home.resolve(source), target));
+        }
+      }
+    }
+    ProcessBuilder node =
+        ExternalProgram.createBuilder(imageRoot.resolve("opt/currant/currant"), "server");
+    node.environment().put("CURRANT_SET_NODE_ID", "a0");
+
+    assertThat(ExternalProgram.runProgram(node, 2)).contains("topology_file is missing");
+  }
+
+  @Test
   void systemdAcceptsTheUnit(@TempDir Path directory) throws Exception {
     ExternalProgram.requireProgram("systemd-analyze");
     String text = Files.readString(home.resolve("deploy/currant@.service"));

@@ -2,6 +2,7 @@ package dev.currant.server;
 
 import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.membership.Membership;
 import java.io.IOException;
@@ -27,9 +28,9 @@ public final class NodeProcess {
    *     replaced
    * @throws ConfigException if a configuration file is invalid
    */
-  public static void runNode(Path settingsFile) throws IOException, InterruptedException {
+  public static void runNode(NodeSettings settings) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleThreadFailure);
-    NodeConfig config = Membership.recoverConfig(NodeConfig.readConfig(settingsFile));
+    NodeConfig config = Membership.recoverConfig(NodeConfig.readConfig(settings));
     awaitListenAddresses(config);
     try (Node node = new Node(config)) {
       Duration drainDelay = Duration.ofNanos(config.getSettings().getNanos(Setting.DRAIN_DELAY_MS));

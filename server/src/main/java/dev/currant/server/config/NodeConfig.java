@@ -53,7 +53,11 @@ public final class NodeConfig {
 
   /** Reads a settings file and the topology file that it names. */
   public static NodeConfig readConfig(Path settingsFile) {
-    NodeSettings settings = NodeSettings.readSettings(settingsFile);
+    return readConfig(NodeSettings.readSettings(settingsFile));
+  }
+
+  /** Reads the topology file that {@code settings} name. */
+  public static NodeConfig readConfig(NodeSettings settings) {
     return new NodeConfig(
         settings, TopologyFile.readTopology(settings.getPath(Setting.TOPOLOGY_FILE)));
   }

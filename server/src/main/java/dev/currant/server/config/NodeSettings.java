@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Immutable. Invalid input causes a {@link ConfigException}.
  */
 public final class NodeSettings {
+  /** The rest of such a variable's name is the name of a setting. */
+  private static final String VARIABLE_PREFIX = "CURRANT_SET_";
+
   private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'#]|\\s#");
 
   private final Map<Setting, String> values;
@@ -46,6 +49,37 @@ public final class NodeSettings {
 
   /** Reads a settings file. Relative paths start at the file's directory. */
   public static NodeSettings readSettings(Path file) {
+    return readSettings(file, Map.of());
+  }
+
+  /**
+   * Reads a settings file, if there is one, and the {@code CURRANT_SET_NAME} variables, which
+   * override it. Without a file, relative paths start at the working directory.
+   */
+  public static NodeSettings readSettings(@Nullable Path file, Map<String, String> environment) {
+    Map<Setting, String> values = file == null ? new EnumMap<>(Setting.class) : readValues(file);
+    values.putAll(parseEnvironment(environment));
+    return new NodeSettings(
+        values, file == null ? Path.of("") : file.toAbsolutePath().resolveSibling(""));
+  }
+
+  private static Map<Setting, String> parseEnvironment(Map<String, String> environment) {
+    Map<Setting, String> values = new EnumMap<>(Setting.class);
+    environment.forEach(
+        (name, value) -> {
+          try {
+            if (name.startsWith(VARIABLE_PREFIX)) {
+              putValue(values, name.substring(VARIABLE_PREFIX.length()), value);
+            }
+          } catch (ConfigException exception) {
+            throw new ConfigException(
+                "environment variable %s: %s".formatted(name, exception.getMessage()), exception);
+          }
+        });
+    return values;
+  }
+
+  private static Map<Setting, String> readValues(Path file) {
     Map<Setting, String> values = new EnumMap<>(Setting.class);
     List<String> lines = ConfigText.readNormalizedText(file).lines().map(String::strip).toList();
     for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
@@ -56,7 +90,7 @@ public final class NodeSettings {
             "%s line %d: %s".formatted(file, lineIndex + 1, exception.getMessage()), exception);
       }
     }
-    return new NodeSettings(values, file.toAbsolutePath().resolveSibling(""));
+    return values;
   }
 
   /** Returns a copy in which {@code setting} has {@code value}. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +116,47 @@ final class ConfigTest {
             defaultValue == null ? "required" : "`" + defaultValue + "`",
             setting.describeValidValues(),
             setting.getDescription());
+  }
+
+  @Test
+  void environmentOverridesTheFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("node.conf"), SETTINGS + "max_hold_ms=100\n");
+    NodeSettings settings =
+        NodeSettings.readSettings(
+            file,
+            Map.of(
+                "CURRANT_SET_MAX_HOLD_MS",
+                " 200 ",
+                "CURRANT_SET_USERS_FILE",
+                "users.conf",
+                "CURRANT_METRICS_PORT",
+                "tcp://10.0.0.1:9740"));
+
+    assertThat(settings.getText(Setting.MAX_HOLD_MS)).isEqualTo("200");
+    assertThat(settings.getPath(Setting.USERS_FILE)).isEqualTo(directory.resolve("users.conf"));
+    assertThat(settings.isNone(Setting.METRICS_PORT)).isTrue();
+  }
+
+  @Test
+  void environmentReplacesTheFile() {
+    Map<String, String> environment =
+        Map.of(
+            "CURRANT_SET_NODE_ID",
+            "a0",
+            "CURRANT_SET_TOPOLOGY_FILE",
+            "topology.json",
+            "CURRANT_SET_DATA_DIRECTORY",
+            "data");
+
+    assertThat(NodeSettings.readSettings(null, environment).getPath(Setting.DATA_DIRECTORY))
+        .isEqualTo(Path.of("data"));
+    assertThatThrownBy(() -> NodeSettings.readSettings(null, Map.of()))
+        .hasMessageStartingWith("node_id is missing");
+    assertThatThrownBy(() -> NodeSettings.readSettings(null, Map.of("CURRANT_SET_CACHE_MB", "1")))
+        .hasMessageStartingWith("environment variable CURRANT_SET_CACHE_MB: ");
+    assertThatThrownBy(
+            () -> NodeSettings.readSettings(null, Map.of("CURRANT_SET_ACK_HOLD", "sometimes")))
+        .hasMessageContaining("CURRANT_SET_ACK_HOLD: ack_hold is 'sometimes'");
   }
 
   private NodeConfig readConfig(String settings, String topology) throws IOException {

@@ -2,6 +2,7 @@ package dev.currant.cluster;
 
 import dev.currant.server.NodeProcess;
 import dev.currant.server.config.ConfigException;
+import dev.currant.server.config.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -12,7 +13,7 @@ public final class NodeMain {
   /** Runs the node whose settings file is the first argument. */
   public static void main(String[] arguments) throws InterruptedException {
     try {
-      NodeProcess.runNode(Path.of(arguments[0]));
+      NodeProcess.runNode(NodeSettings.readSettings(Path.of(arguments[0])));
     } catch (IOException | ConfigException exception) {
       System.err.println("currant: " + exception.getMessage());
       System.exit(1);
