@@ -19,13 +19,19 @@ pin_process() {
 
 # Starts a cluster of the checkout $CHECKOUT (default: this one) on the cores $1, with the further
 # arguments, and stops it at exit. Sets `cluster_directory`, and the arrays `node_addresses` and
-# `node_pids` in the order of cluster.json. Needs jq.
+# `node_pids` in the order of cluster.json. With USES_TLS=1, the nodes also accept TLS. Needs jq.
 start_temporary_cluster() {
   launcher=${CHECKOUT:-.}/currant
   cluster_directory=$(mktemp -d)
   trap '"$launcher" cluster stop --dir "$cluster_directory" >/dev/null; rm -rf "$cluster_directory"' EXIT
+  local tls_options=()
+  if [[ ${USES_TLS:-} ]]; then
+    "$launcher" cluster secrets --output-dir "$cluster_directory" >/dev/null
+    tls_options=(--set tls_required=false --set "tls_ca_file=$cluster_directory/ca.crt"
+      --set "tls_key_file=$cluster_directory/ca.key")
+  fi
   taskset --cpu-list "$1" "$launcher" cluster start --dir "$cluster_directory" \
-    --base-port "${BASE_PORT:-7400}" "${@:2}" >/dev/null
+    --base-port "${BASE_PORT:-7400}" "${tls_options[@]}" "${@:2}" >/dev/null
   mapfile -t node_addresses < <(jq -r '.nodes[] | .addresses[.region]' "$cluster_directory/cluster.json")
   mapfile -t node_pids < <(jq '.nodes[].pid' "$cluster_directory/cluster.json")
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ClientCostCommand.class,
       CpuTimeCommand.class,
       FailoverCommand.class,
+      FleetCommand.class,
       WriteOverloadCommand.class
     })
 public final class Main {
