@@ -245,6 +245,7 @@ final class PacketReceiver {
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);
       case PacketSection.Segment segment -> receiveSegment(peer, segment);
+      case PacketSection.Parity parity -> receiveParity(peer, parity);
       case PacketSection.StreamReset reset -> receiveReset(peer, reset.streamId());
       case PacketSection.QuorumRequest request ->
           parts.quorumResponder.receiveRequest(peer, request);
@@ -294,6 +295,13 @@ final class PacketReceiver {
     IncomingStream stream = peer.resolveIncoming(watermark.stream().streamId());
     if (stream != null) {
       stream.receiver.receiveWatermark(watermark);
+    }
+  }
+
+  private static void receiveParity(Peer peer, PacketSection.Parity parity) {
+    IncomingStream stream = peer.resolveIncoming(parity.streamId());
+    if (stream != null) {
+      stream.receiver.receiveParity(parity.window(), parity.data());
     }
   }
 

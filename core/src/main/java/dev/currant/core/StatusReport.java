@@ -81,7 +81,7 @@ final class StatusReport {
     return String.format(
         Locale.ROOT,
         "reachable=%d,trusted=%d,gap_ms=%s,hold_ms=%s,round_trip_ms=%s,loss=%.4f,copies=%d,"
-            + "buffered_bytes=%d,rate_limit_mb_per_s=%.1f",
+            + "buffered_bytes=%d,rate_limit_mb_per_s=%.1f,parity_group=%d",
         peer.isReachable(nowNanos) ? 1 : 0,
         peer.getTrustedWatermark() != null ? 1 : 0,
         Times.formatMillis(nowNanos - peer.promises.getSafeUntilNanos(nowNanos)),
@@ -90,6 +90,7 @@ final class StatusReport {
         Math.max(0, peer.pacer.getAverageLoss()),
         peer.pacer.getCopyCount(),
         sender == null ? 0 : sender.getBufferedBytes(),
-        peer.pacer.getBytesPerSecond() / 1e6);
+        peer.pacer.getBytesPerSecond() / 1e6,
+        peer.pacer.getParityGroupSize());
   }
 }

@@ -41,7 +41,7 @@ public final class Peer {
   public final PeerClock clock;
   public final PeerPromises promises;
   public final PacketReceipts receipts;
-  public final Pacer pacer = new Pacer();
+  public final Pacer pacer;
   public final PacketWriter writer;
   public final OutgoingStream outgoing;
 
@@ -70,6 +70,7 @@ public final class Peer {
     this.writer = new PacketFramer(local, clock, readReplicaIncarnation).createWriter(index);
     this.promises = new PeerPromises(local, clock, this::getTrustedWatermark);
     this.receipts = new PacketReceipts(local, clock, promises, isReadReplica());
+    this.pacer = new Pacer(local.environment.featureLevel());
     this.outgoing = new OutgoingStream(local, pacer);
   }
 

@@ -3,6 +3,7 @@ package dev.currant.core.stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
 import dev.currant.core.time.WindowedMaximum;
@@ -67,7 +68,7 @@ public final class Pacer {
     }
   }
 
-  final Redundancy redundancy = new Redundancy();
+  final Redundancy redundancy;
 
   /** Gives the delay without a queue; {@link #roundTripNanos} adopts a queue that is stable. */
   private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
@@ -97,6 +98,10 @@ public final class Pacer {
   private long previousShortestEchoNanos;
   private boolean intervalLimited;
 
+  public Pacer(FeatureLevel featureLevel) {
+    this.redundancy = new Redundancy(featureLevel);
+  }
+
   /** Returns the latest send time of a packet that the peer has received. */
   public long getEchoNanos() {
     return echoNanos;
@@ -104,7 +109,12 @@ public final class Pacer {
 
   /** Returns how many times each segment is sent. */
   public int getCopyCount() {
-    return 1 + redundancy.getRepeatCount();
+    return getParityGroupSize() > 0 ? 1 : 1 + redundancy.getRepeatCount();
+  }
+
+  /** Returns how many segments share a parity at most, or 0 if none is sent. */
+  public int getParityGroupSize() {
+    return redundancy.getParityGroupSize();
   }
 
   public double getBytesPerSecond() {

@@ -3,11 +3,14 @@ package dev.currant.core.stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.ParityWindow;
 
 /**
  * Decides how often and when each segment of one link is repeated. Losing every copy of a segment
- * stalls the stream for one round trip. See journal/transport.md. Owned by the replica thread.
+ * stalls the stream for one round trip. See journal/transport.md and journal/peer-packets.md. Owned
+ * by the replica thread.
  */
 final class Redundancy {
   /** The delays of the repeats, most useful first. The shortest means the next heartbeat. */
@@ -39,14 +42,28 @@ final class Redundancy {
   private static final long MIN_CAPACITY_MEMORY_NANOS = SECOND;
   private static final long MAX_CAPACITY_MEMORY_NANOS = 60 * SECOND;
 
+  private final FeatureLevel featureLevel;
   private long[] delaysNanos = RANDOM_LOSS_DELAYS_NANOS;
   private int repeatCount = 1;
   private boolean usesParity;
+  private int parityGroupSize;
   private long lastGapNanos = Times.DISTANT_PAST;
   private long burstNanos = Times.DISTANT_PAST;
   private double capacityBytesPerSecond;
   private long capacityMemoryNanos = MIN_CAPACITY_MEMORY_NANOS;
   private long capacityExpiryNanos = Times.DISTANT_PAST;
+
+  Redundancy(FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
+  }
+
+  /**
+   * Returns how many segments share a {@link WindowParity}, or 0 if none is sent. With that parity,
+   * only retransmissions are repeated.
+   */
+  int getParityGroupSize() {
+    return parityGroupSize;
+  }
 
   int getRepeatCount() {
     return repeatCount;
@@ -108,6 +125,10 @@ final class Redundancy {
     int maxRepeatCount = (int) Math.min(delaysNanos.length, maxCopyCount - 1);
     double loss = Math.max(0, averageLoss);
     double stallShare = loss * segmentsPerRoundTrip;
+    parityGroupSize =
+        bursty || stallShare <= MAX_STALL_SHARE || !featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)
+            ? 0
+            : chooseParityGroupSize(loss, segmentsPerRoundTrip, maxCopyCount);
     // A parity is as long as the longest of its segments, so a copy is cheaper where it suffices.
     usesParity = stallShare * loss > MAX_STALL_SHARE;
     // Two more parities must fail, each by its own loss or that of a later segment in it.
@@ -117,5 +138,22 @@ final class Redundancy {
       stallShare *= repeatFailure;
       repeatCount++;
     }
+  }
+
+  /** Returns 0 if no group of two or more segments is safe enough, or if its parity has no room. */
+  private static int chooseParityGroupSize(
+      double loss, double segmentsPerRoundTrip, double maxCopyCount) {
+    for (int size = ParityWindow.MAX_GROUP_SIZE;
+        size > 1 && 1 + 1.0 / size <= maxCopyCount;
+        size--) {
+      // A stall takes four losses among a group and its three parities. The factor 2 covers five
+      // losses among two groups.
+      double patternCount = size * (size + 1) * (size + 2) * (size + 3) / 24.0;
+      double stallProbability = 2 * patternCount * StrictMath.pow(loss, 4);
+      if (stallProbability * segmentsPerRoundTrip / size <= MAX_STALL_SHARE) {
+        return size;
+      }
+    }
+    return 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.currant.core.stream;
 
 import dev.currant.core.wire.PacketSection;
+import dev.currant.core.wire.ParityWindow;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
@@ -30,6 +31,8 @@ public final class StreamReceiver {
 
   /** The parities that contain two or more missing segments. */
   private final Long2ObjectOpenHashMap<byte[]> parities = new Long2ObjectOpenHashMap<>();
+
+  private final ParityDecoder parityDecoder = new ParityDecoder(this::receiveData);
 
   /** Start to exclusive end of each run of segments below {@link #knownCount} not yet received. */
   private final TreeMap<Long, Long> missingRanges = new TreeMap<>();
@@ -61,6 +64,17 @@ public final class StreamReceiver {
     }
   }
 
+  /** Takes ownership of {@code parity}. */
+  public void receiveParity(ParityWindow window, byte[] parity) {
+    if (window.endNumber() > appliedCount
+        && window.endNumber() <= appliedCount + StreamSender.WINDOW_SEGMENTS) {
+      markTransmitted(window.endNumber());
+      if (!missingRanges.isEmpty()) {
+        parityDecoder.addParity(window, parity, segments::get);
+      }
+    }
+  }
+
   private void receiveData(long number, byte[] data) {
     if (number >= knownCount) {
       markTransmitted(number);
@@ -69,6 +83,7 @@ public final class StreamReceiver {
       return;
     }
     segments.put(number, data);
+    parityDecoder.addSegment(number, data);
     if (!parities.isEmpty()) {
       decodeParities(number);
     }
@@ -107,6 +122,7 @@ public final class StreamReceiver {
       byte[] data = SegmentParity.decodeSegment(parity, number, segments::get);
       if (data != null && removeMissing(missingNumber)) {
         segments.put(missingNumber, data);
+        parityDecoder.addSegment(missingNumber, data);
         decodedNumbers.add(missingNumber);
       }
     }
@@ -131,7 +147,7 @@ public final class StreamReceiver {
     if (data == null) {
       return false;
     }
-    segments.remove(appliedCount - SegmentParity.MAX_OFFSET);
+    segments.remove(appliedCount - ParityWindow.MAX_SEGMENT_COUNT);
     appliedCount++;
     if (partialRecords.remaining() < data.length) {
       partialRecords =

@@ -1,7 +1,9 @@
 package dev.currant.core.stream;
 
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.ParityWindow;
 import dev.currant.core.wire.Section;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamIdentity;
@@ -56,6 +58,7 @@ public final class StreamSender {
 
   private final PriorityQueue<Repeat> repeats =
       new PriorityQueue<>(Comparator.comparingLong(Repeat::dueNanos));
+  private final ParitySchedule parities = new ParitySchedule();
   private List<StreamAck.Range> missingRanges = List.of();
   private long firstListedNumber;
   private long appliedCount;
@@ -151,18 +154,23 @@ public final class StreamSender {
       bufferedBytes -= getSegment(appliedCount).data.length + SEGMENT_OVERHEAD_BYTES;
     }
     missingRanges = ack.missingRanges();
-    int removableCount = (int) (appliedCount - SegmentParity.MAX_OFFSET - firstListedNumber);
+    int removableCount = (int) (appliedCount - ParityWindow.MAX_SEGMENT_COUNT - firstListedNumber);
     if (8 * removableCount > segments.size()) {
       segments.subList(0, removableCount).clear();
       firstListedNumber += removableCount;
     }
   }
 
-  /** Sends lost segments, then new ones, then redundant copies, as far as the pacer allows. */
+  /** Sends lost segments, parities, new segments and then copies, as far as the pacer allows. */
   public void sendSegments(PacketWriter writer, long nowNanos) {
     // Only a packet sent later that did arrive shows a loss; a timeout would mistake a queue for
     // one.
     retransmitSegments(writer, pacer.getEchoNanos() - REORDERING_NANOS, nowNanos);
+    parities.sendParities(
+        appliedCount,
+        nowNanos - MAX_REPEAT_DELAY_NANOS,
+        window -> trySendParity(window, writer, nowNanos));
+    int parityGroupSize = pacer.redundancy.getParityGroupSize();
     long sendLimit = Math.min(getSegmentCount(), appliedCount + WINDOW_SEGMENTS);
     while (sentCount < sendLimit && trySend(getSegment(sentCount), writer, nowNanos)) {
       Segment segment = getSegment(sentCount++);
@@ -170,8 +178,9 @@ public final class StreamSender {
       pacer.countNewSegment(SEGMENT_HEADER_BYTES + segment.data.length);
       unsentBytes -= segment.data.length;
       progressNanos = nowNanos;
-      recordTransmission(segment, nowNanos);
+      recordTransmission(segment, /* isRepeated= */ parityGroupSize == 0, nowNanos);
     }
+    parities.addSentSegments(sentCount, parityGroupSize, nowNanos);
     if (unsentBytes == 0) {
       progressNanos = nowNanos;
     }
@@ -184,6 +193,17 @@ public final class StreamSender {
       }
       repeats.remove();
     }
+  }
+
+  private boolean trySendParity(ParityWindow window, PacketWriter writer, long nowNanos) {
+    byte[] data = WindowParity.encodeParity(window, number -> getSegment(number).data);
+    int bodyBytes = SEGMENT_HEADER_BYTES + data.length;
+    if (!pacer.trySpend(bodyBytes, nowNanos)) {
+      return false;
+    }
+    new PacketSection.Parity(identity.streamId(), window, data)
+        .encodeTo(writer.beginSection(Section.WINDOW_PARITY, bodyBytes));
+    return true;
   }
 
   private boolean trySendRepeat(Segment segment, PacketWriter writer, long nowNanos) {
@@ -207,15 +227,15 @@ public final class StreamSender {
           if (!trySend(segment, writer, nowNanos)) {
             return;
           }
-          recordTransmission(segment, nowNanos);
+          recordTransmission(segment, /* isRepeated= */ true, nowNanos);
         }
       }
     }
   }
 
-  private void recordTransmission(Segment segment, long nowNanos) {
+  private void recordTransmission(Segment segment, boolean isRepeated, long nowNanos) {
     segment.lastSentNanos = nowNanos;
-    for (int index = 0; index < pacer.redundancy.getRepeatCount(); index++) {
+    for (int index = 0; isRepeated && index < pacer.redundancy.getRepeatCount(); index++) {
       repeats.add(new Repeat(segment, nowNanos + pacer.redundancy.getRepeatDelayNanos(index)));
     }
   }

@@ -14,6 +14,7 @@ public sealed interface PacketSection
         StreamAck,
         Watermark,
         PacketSection.Segment,
+        PacketSection.Parity,
         PacketSection.StreamReset,
         PacketSection.QuorumRequest,
         PacketSection.QuorumReply {
@@ -24,6 +25,24 @@ public sealed interface PacketSection
     private static Segment decodeFrom(ByteBuffer buffer, boolean isParity) {
       return new Segment(
           buffer.getInt(), buffer.getLong(), isParity, EntryRecord.decodeBytes(buffer));
+    }
+  }
+
+  /** See {@link Section#WINDOW_PARITY}. Its header is as long as a {@link Segment}'s. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Parity(int streamId, ParityWindow window, byte[] data) implements PacketSection {
+    public void encodeTo(ByteBuffer buffer) {
+      buffer.putInt(streamId).putLong(window.firstNumber());
+      buffer.put((byte) window.segmentCount()).put((byte) window.rowIndex());
+      buffer.putChar((char) data.length).put(data);
+    }
+
+    private static Parity decodeFrom(ByteBuffer buffer) {
+      int streamId = buffer.getInt();
+      ParityWindow window = new ParityWindow(buffer.getLong(), buffer.get(), buffer.get());
+      byte[] data = new byte[buffer.getChar()];
+      buffer.get(data);
+      return new Parity(streamId, window, data);
     }
   }
 
@@ -71,6 +90,7 @@ public sealed interface PacketSection
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);
             case SEGMENT_PARITY -> Segment.decodeFrom(buffer, /* isParity= */ true);
+            case WINDOW_PARITY -> Parity.decodeFrom(buffer);
             case PURGE_STEP -> PurgeStep.decodeFrom(buffer);
             case STREAM_RESET -> new StreamReset(buffer.getInt());
             case QUORUM_REQUEST ->

@@ -46,7 +46,10 @@ public final class PacketWriter {
       flushPacket();
     }
     if (buffer.position() == 0) {
-      boolean isSegment = section == Section.SEGMENT || section == Section.SEGMENT_PARITY;
+      boolean isSegment =
+          section == Section.SEGMENT
+              || section == Section.SEGMENT_PARITY
+              || section == Section.WINDOW_PARITY;
       int maxBytes = isSegment ? PacketFragments.MAX_UNFRAGMENTED_BYTES : buffer.capacity();
       headerWriter.writeHeader(buffer.limit(maxBytes - bodyBytes - 1));
       buffer.limit(

@@ -17,7 +17,9 @@ public enum Section {
   SEGMENT_PARITY(8),
   HOLD_REPORT(9),
   SEQUENCER_STATUS(16),
-  DISK_REPORT(20);
+  DISK_REPORT(20),
+  /** A linear combination of the segments of a {@link ParityWindow}. From feature level 2. */
+  WINDOW_PARITY(30);
 
   /**
    * A section with this code or a higher one continues with an unsigned 16-bit length. A release

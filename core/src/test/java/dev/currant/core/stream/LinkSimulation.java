@@ -4,6 +4,7 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
@@ -35,7 +36,7 @@ final class LinkSimulation {
 
   private record Reply(long sendNanos, long clockReport, PeerStatus status, StreamAck ack) {}
 
-  final Pacer pacer = new Pacer();
+  final Pacer pacer;
 
   /** Whether a packet sent at the given time is lost. */
   LongPredicate lossModel = _ -> false;
@@ -45,7 +46,9 @@ final class LinkSimulation {
   /** The records that are appended at once, every second. */
   int burstRecordCount;
 
-  private final StreamSender sender = new StreamSender(IDENTITY, pacer);
+  int heartbeatMillis = 1;
+
+  private final StreamSender sender;
   private final StreamReceiver receiver = new StreamReceiver(1);
   private final PeerClock senderClock = new PeerClock(2 * MILLISECOND, 2 * MILLISECOND);
   private final PeerClock receiverClock = new PeerClock(2 * MILLISECOND, 2 * MILLISECOND);
@@ -61,7 +64,9 @@ final class LinkSimulation {
   private long receivedCount;
   private long watermarkSendNanos = Times.DISTANT_PAST;
 
-  LinkSimulation(Random random) {
+  LinkSimulation(Random random, int featureLevel) {
+    this.pacer = new Pacer(FeatureLevel.createFixed(featureLevel));
+    this.sender = new StreamSender(IDENTITY, pacer);
     this.random = random;
   }
 
@@ -78,11 +83,17 @@ final class LinkSimulation {
         sender.appendRecord(RECORD);
       }
       receiveReplies();
-      sendHeartbeat();
+      if (step % heartbeatMillis == 0) {
+        sendHeartbeat();
+      }
       receivePackets();
       lateCount += nowNanos - watermarkSendNanos > LATE_AGE_NANOS ? 1 : 0;
     }
     return lateCount / (1_000.0 * durationSeconds);
+  }
+
+  long getSentPacketCount() {
+    return sentHeader.packetNumber;
   }
 
   private void receiveReplies() {
@@ -164,6 +175,8 @@ final class LinkSimulation {
     for (PacketSection section : PacketSection.decodeSections(buffer)) {
       if (section instanceof Watermark watermark) {
         receiver.receiveWatermark(watermark);
+      } else if (section instanceof PacketSection.Parity parity) {
+        receiver.receiveParity(parity.window(), parity.data());
       } else {
         receiver.receiveSegment((PacketSection.Segment) section);
       }

@@ -3,6 +3,7 @@ package dev.currant.core.stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.PeerStatus;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class PacerTest {
   @ParameterizedTest
   @CsvSource({"200, 24e6", "8000, 6e6"})
   void lateEchoesLowerOnlyTheRateOfALoadedLink(int bytesPerMillisecond, double expectedRate) {
-    Pacer pacer = new Pacer();
+    Pacer pacer = new Pacer(FeatureLevel.createFixed(FeatureLevel.NEWEST));
     for (int millis = 0; millis < 1_000; millis++) {
       pacer.countNewSegment(bytesPerMillisecond);
       long echoNanos = (millis - 300) * MILLISECOND;
@@ -46,7 +47,7 @@ class PacerTest {
   }
 
   private static long countSentBytes(long pollIntervalNanos) {
-    Pacer pacer = new Pacer();
+    Pacer pacer = new Pacer(FeatureLevel.createFixed(FeatureLevel.NEWEST));
     long byteCount = 0;
     for (long nowNanos = 0; nowNanos <= 60 * MILLISECOND; nowNanos += pollIntervalNanos) {
       while (pacer.trySpend(1_300, nowNanos)) {

@@ -4,11 +4,13 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.FeatureLevel;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The repeats of whole segments. {@link WindowParityTest} covers the later feature levels. */
 class RedundancyTest {
   private static final int WRITES_PER_SECOND = 5_000;
 
@@ -16,7 +18,7 @@ class RedundancyTest {
   private static final double CAPPED_BYTES_PER_SECOND = 2.2e6;
 
   private final Random random = new Random(1);
-  private final LinkSimulation link = new LinkSimulation(random);
+  private final LinkSimulation link = new LinkSimulation(random, FeatureLevel.RELEASE_0_2);
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, WRITES_PER_SECOND, 12_000})

@@ -4,6 +4,7 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldPromise;
@@ -26,7 +27,7 @@ class StreamTest {
   private static final int RECORD_COUNT = 300;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
   void deliversRecordsInOrderAndWatermarksAfterThemOverUnreliableLink(long seed) {
     Random random = new Random(seed);
     List<byte[]> packets = new ArrayList<>();
@@ -39,9 +40,12 @@ class StreamTest {
             },
             0,
             _ -> {});
-    Pacer pacer = new Pacer();
+    FeatureLevel featureLevel =
+        FeatureLevel.createFixed(seed > 10 ? FeatureLevel.NEWEST : FeatureLevel.RELEASE_0_2);
+    Pacer pacer = new Pacer(featureLevel);
     pacer.redundancy.chooseRepeats(seed > 5 ? 0.01 : 0, 100, 2, 0);
     assertThat(pacer.redundancy.usesParity()).isEqualTo(seed > 5);
+    assertThat(pacer.getParityGroupSize() > 0).isEqualTo(seed > 10);
     StreamSender sender = new StreamSender(IDENTITY, pacer);
     StreamReceiver receiver = new StreamReceiver(1);
     List<byte[]> sentValues = new ArrayList<>();
@@ -114,7 +118,11 @@ class StreamTest {
 
   private static void receiveSegments(StreamReceiver receiver, ByteBuffer packet) {
     for (PacketSection section : PacketSection.decodeSections(packet)) {
-      receiver.receiveSegment((PacketSection.Segment) section);
+      if (section instanceof PacketSection.Parity parity) {
+        receiver.receiveParity(parity.window(), parity.data());
+      } else {
+        receiver.receiveSegment((PacketSection.Segment) section);
+      }
     }
   }
 }
