@@ -23,3 +23,20 @@ Every voter sends every value to five members, in segments of 982 bytes, and any
 
 My first estimate of a stall's probability was five times too high, and chose groups of 2 or 3 at 1%, which saved only 14%.
 At 3% loss, after repeated bursts of four losses, and before `cluster finalize-upgrade`, links repeat whole segments as before. So do retransmissions.
+
+## Compressed blocks
+
+The records of one heartbeat form a block, of at most about 32 KiB. Votes for the benchmark's JSON of 100 to 300 bytes, on one busy core:
+
+| Codec | Size of a block of 5 / 22 / 44 records | µs per record of 22: compress / decompress |
+| --- | --- | --- |
+| LZ4, in Java | 0.71 / 0.59 / 0.55 | 1.3 / 0.3 |
+| The JDK's Deflate, level 1 | 0.58 / 0.46 / 0.43 | 5.0 / 1.7 |
+| zstd, level -1 | 0.65 / 0.49 / 0.44 | 0.8 / 0.3 |
+| **zstd, level 1** | 0.56 / 0.41 / 0.37 | 1.1 / 0.5 |
+
+Random values leave 0.92, so a stream then tries only one block in 33. Read replicas usually get equal blocks, which are compressed once.
+Blocks share no history. A window across blocks would help the small ones, but needs a native context for each stream, and a way to close it.
+The cache's symbol tables would make values smaller still. They would have to be sent in each stream, and leave a record's 50 bytes of header as they are.
+
+Nine tests had made large packets from arrays of zeros. Several still passed without reaching their faults, and now use random values.

@@ -4,6 +4,7 @@ The router clamps TCP's MSS and silently drops datagrams above MTU (default 1200
 Expected: writes succeed. --control has the same MTU, with ICMP errors and fragments.
 """
 import os
+import secrets
 import time
 
 from deployment import Deployment, Writer, apply_rules, run_script, run_shell
@@ -26,7 +27,9 @@ def detect_fault(base_port, directory, is_control):
         small_writer = Writer(lambda: deployment.connect_node("a0"), "small")
         time.sleep(2)
         for value_bytes in (1000, 1200, 2000, 10_000):
-            print(f"SET of {value_bytes} bytes:", deployment.execute_command("a0", "SET", "large", "x" * value_bytes))
+            # Even compressed, this takes at least value_bytes.
+            value = secrets.token_hex(value_bytes)
+            print(f"SET of {value_bytes} random bytes:", deployment.execute_command("a0", "SET", "large", value))
         rows = [part for index in range(100) for part in (index, "x" * (100 + index))]
         print("MSET of 100 rows:", deployment.execute_command("a0", "MSET", *rows))
         long_key = "k" * 1024

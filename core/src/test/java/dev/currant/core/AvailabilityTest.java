@@ -63,7 +63,7 @@ class AvailabilityTest {
     MemoryHost healedHost = shard.hosts.getLast();
     shard.isLinkCut = (sender, receiver) -> sender == 2 || receiver == 2;
     for (int step = 0; step < 1_000; step++) {
-      shard.hosts.getFirst().startWrite(new byte[] {1}, new byte[2_000], _ -> {});
+      shard.hosts.getFirst().startWrite(new byte[] {1}, shard.createValue(2_000), _ -> {});
       shard.runStep();
     }
     shard.isLinkCut = (_, _) -> false;
@@ -106,7 +106,7 @@ class AvailabilityTest {
   void voterWhoseLargePacketsAreDroppedIsIsolated() {
     MemoryShard shard = startShard();
     shard.packetFilter = packet -> packet.length > 800 ? new byte[0] : packet;
-    shard.hosts.getFirst().startWrite(new byte[] {1}, new byte[900], _ -> {});
+    shard.hosts.getFirst().startWrite(new byte[] {1}, shard.createValue(900), _ -> {});
     shard.runSteps(800);
     assertThat(shard.hosts)
         .map(host -> host.replica.isIsolated())

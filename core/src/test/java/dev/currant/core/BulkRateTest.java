@@ -101,7 +101,7 @@ class BulkRateTest {
   private static final class Load implements RequestCallback<Long> {
     static final int ONE_WAY_MILLIS = 2;
     private static final int MAX_OPEN_COUNT = 500;
-    private static final byte[] VALUE = new byte[4096];
+    private static final int VALUE_BYTES = 4096;
 
     final MemoryShard shard =
         new MemoryShard(2, AckHold.ALWAYS, ONE_WAY_MILLIS, new SplittableRandom(1));
@@ -125,7 +125,8 @@ class BulkRateTest {
       long startClock = coordinator.replica.getShardClock();
       for (int step = 0; step < durationMillis; step++) {
         for (; openCount < MAX_OPEN_COUNT; openCount++) {
-          coordinator.replica.submitWrite(new byte[] {nextKey++}, VALUE, options, this);
+          coordinator.replica.submitWrite(
+              new byte[] {nextKey++}, shard.createValue(VALUE_BYTES), options, this);
         }
         if (hasReads) {
           var _ = coordinator.tryRead(new byte[2]);

@@ -34,6 +34,7 @@ final class MemoryShard implements Clock {
   int maxPacketsPerStep = Integer.MAX_VALUE;
 
   private final List<Queue<Delivery>> sockets = new ArrayList<>();
+  private final SplittableRandom valueRandom = new SplittableRandom(1);
   private final long oneWayNanos;
   private volatile long nowNanos = 1_000 * Times.SECOND;
 
@@ -62,6 +63,13 @@ final class MemoryShard implements Clock {
                 }
               }));
     }
+  }
+
+  /** Returns a new value that does not compress, and so takes its full size on a link. */
+  byte[] createValue(int length) {
+    byte[] value = new byte[length];
+    valueRandom.nextBytes(value);
+    return value;
   }
 
   /** Advances the clock by one millisecond. */

@@ -45,7 +45,7 @@ class StalledVoterTest {
       byte[] key = ("key" + startedCount++).getBytes(UTF_8);
       coordinator.startWrite(
           key,
-          new byte[200],
+          shard.createValue(200),
           version -> {
             acknowledgedCount++;
             ReadResult result = voter.tryRead(key);

@@ -184,13 +184,13 @@ class WriteOverloadTest {
     int successCount;
 
     private final int hostIndex;
-    private final byte[] value;
+    private final int valueBytes;
     private int sentCount;
 
     Writer(int hostIndex, int windowSize, int valueBytes) {
       this.hostIndex = hostIndex;
       this.windowSize = windowSize;
-      this.value = new byte[valueBytes];
+      this.valueBytes = valueBytes;
     }
 
     void fillWindow() {
@@ -198,7 +198,11 @@ class WriteOverloadTest {
       for (int index = 0; freeCount >= batchSize && index < freeCount; index++) {
         inFlightCount++;
         byte[] key = ("key" + sentCount++ % 10_000).getBytes(US_ASCII);
-        shard.hosts.get(hostIndex).replica.submitWrite(key, value, options, this);
+        shard
+            .hosts
+            .get(hostIndex)
+            .replica
+            .submitWrite(key, shard.createValue(valueBytes), options, this);
       }
     }
 

@@ -13,6 +13,7 @@ import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.stream.BlockCompressor;
 import dev.currant.core.time.DeadlineClock;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.TimerQueue;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 public final class LocalReplica {
   public final ReplicaConfig config;
   public final ReplicaEnvironment environment;
+  final BlockCompressor blockCompressor;
   public final HybridClock clock;
   public final DeadlineClock deadlineClock;
   public final VoterWallClocks wallClocks;
@@ -71,6 +73,7 @@ public final class LocalReplica {
       MoveEnvironment moves) {
     this.config = config;
     this.environment = environment;
+    this.blockCompressor = new BlockCompressor(environment.featureLevel());
     this.clock = new HybridClock(environment.clock(), recovered.clock());
     this.deadlineClock = new DeadlineClock(clock);
     this.wallClocks = new VoterWallClocks(config.replicaCount(), config.replicaIndex());

@@ -30,7 +30,7 @@ public final class OutgoingStream {
             local.isDiskEmpty(),
             local.hasShardData(),
             startClock);
-    sender = new StreamSender(identity, pacer);
+    sender = new StreamSender(identity, pacer, local.blockCompressor);
     appendUnlimited(head);
   }
 

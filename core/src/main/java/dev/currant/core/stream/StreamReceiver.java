@@ -157,12 +157,24 @@ public final class StreamReceiver {
     if (hasWholeRecord(0, partialRecords.position())) {
       partialRecords.flip();
       do {
-        partialRecords.getInt();
-        recordConsumer.accept(StreamRecord.decodeFrom(partialRecords));
+        deliverRecord(recordConsumer);
       } while (hasWholeRecord(partialRecords.position(), partialRecords.limit()));
       partialRecords.compact();
     }
     return true;
+  }
+
+  private void deliverRecord(Consumer<StreamRecord> recordConsumer) {
+    int recordBytes = partialRecords.getInt();
+    if (partialRecords.get(partialRecords.position()) != BlockCompressor.TAG) {
+      recordConsumer.accept(StreamRecord.decodeFrom(partialRecords));
+      return;
+    }
+    ByteBuffer block = BlockCompressor.decompressBlock(partialRecords, recordBytes);
+    while (block.hasRemaining()) {
+      block.getInt();
+      recordConsumer.accept(StreamRecord.decodeFrom(block));
+    }
   }
 
   /** Returns the newest watermark whose records are all delivered, once, or null. */

@@ -51,6 +51,7 @@ public final class StreamSender {
 
   private final StreamIdentity identity;
   private final Pacer pacer;
+  private final RecordPacker packer;
   private final ByteBuffer openSegment = ByteBuffer.allocate(SEGMENT_BYTES);
 
   /** Holds the segments from {@link #firstListedNumber}; applied ones are removed in bulk. */
@@ -67,9 +68,10 @@ public final class StreamSender {
   private long unsentBytes;
   private long progressNanos = Times.DISTANT_PAST;
 
-  public StreamSender(StreamIdentity identity, Pacer pacer) {
+  public StreamSender(StreamIdentity identity, Pacer pacer, BlockCompressor compressor) {
     this.identity = identity;
     this.pacer = pacer;
+    this.packer = new RecordPacker(compressor, this::appendBytes);
   }
 
   public StreamIdentity getIdentity() {
@@ -77,11 +79,16 @@ public final class StreamSender {
   }
 
   public long getBufferedBytes() {
-    return bufferedBytes;
+    return bufferedBytes + countUnpackedSegments() * (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES);
+  }
+
+  /** Returns how many whole segments the open block takes if it does not compress. */
+  private long countUnpackedSegments() {
+    return (openSegment.position() + packer.getOpenBytes()) / SEGMENT_BYTES;
   }
 
   public long getUnsentBytes() {
-    return unsentBytes;
+    return unsentBytes + countUnpackedSegments() * SEGMENT_BYTES;
   }
 
   /** Returns when the stream last sent a new segment, or had none to send. */
@@ -103,7 +110,7 @@ public final class StreamSender {
 
   /** Returns whether the peer has applied every appended record. */
   public boolean isDrained() {
-    return bufferedBytes == 0 && openSegment.position() == 0;
+    return bufferedBytes == 0 && openSegment.position() == 0 && packer.getOpenBytes() == 0;
   }
 
   public long getSentCount() {
@@ -115,26 +122,27 @@ public final class StreamSender {
   }
 
   public void appendRecord(StreamRecord record) {
-    int recordBytes = record.getEncodedBytes();
-    if (Integer.BYTES + recordBytes <= openSegment.remaining()) {
-      record.encodeTo(openSegment.putInt(recordBytes));
-      return;
-    }
-    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES + recordBytes).putInt(recordBytes);
-    record.encodeTo(encoded);
-    encoded.flip();
-    while (encoded.hasRemaining()) {
-      if (!openSegment.hasRemaining()) {
-        sealSegment();
-      }
-      int length = Math.min(encoded.remaining(), openSegment.remaining());
-      openSegment.put(encoded.slice(encoded.position(), length));
-      encoded.position(encoded.position() + length);
-    }
+    packer.addRecord(record);
   }
 
   /** Ends the open segment, so that {@link #getSegmentCount} covers every appended record. */
   public void sealSegment() {
+    packer.closeBlock();
+    closeSegment();
+  }
+
+  private void appendBytes(ByteBuffer source) {
+    while (source.hasRemaining()) {
+      if (!openSegment.hasRemaining()) {
+        closeSegment();
+      }
+      int length = Math.min(source.remaining(), openSegment.remaining());
+      openSegment.put(source.slice(source.position(), length));
+      source.position(source.position() + length);
+    }
+  }
+
+  private void closeSegment() {
     if (openSegment.position() > 0) {
       byte[] data = new byte[openSegment.position()];
       openSegment.flip().get(data).clear();

@@ -66,7 +66,12 @@ final class LinkSimulation {
 
   LinkSimulation(Random random, int featureLevel) {
     this.pacer = new Pacer(FeatureLevel.createFixed(featureLevel));
-    this.sender = new StreamSender(IDENTITY, pacer);
+    // The records are equal, so compression would leave the link almost idle.
+    this.sender =
+        new StreamSender(
+            IDENTITY,
+            pacer,
+            new BlockCompressor(FeatureLevel.createFixed(FeatureLevel.RELEASE_0_2)));
     this.random = random;
   }
 

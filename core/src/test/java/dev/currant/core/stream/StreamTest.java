@@ -46,7 +46,7 @@ class StreamTest {
     pacer.redundancy.chooseRepeats(seed > 5 ? 0.01 : 0, 100, 2, 0);
     assertThat(pacer.redundancy.usesParity()).isEqualTo(seed > 5);
     assertThat(pacer.getParityGroupSize() > 0).isEqualTo(seed > 10);
-    StreamSender sender = new StreamSender(IDENTITY, pacer);
+    StreamSender sender = new StreamSender(IDENTITY, pacer, new BlockCompressor(featureLevel));
     StreamReceiver receiver = new StreamReceiver(1);
     List<byte[]> sentValues = new ArrayList<>();
     List<byte[]> receivedValues = new ArrayList<>();
@@ -56,6 +56,8 @@ class StreamTest {
       if (round <= RECORD_COUNT) {
         byte[] value = new byte[random.nextInt(random.nextInt(10) == 0 ? 40_000 : 400)];
         random.nextBytes(value);
+        // The second half of the rounds compresses.
+        Arrays.fill(value, 0, 2 * round > RECORD_COUNT ? value.length / 2 : 0, (byte) 0);
         sentValues.add(value);
         sender.appendRecord(
             new EntryRecord(round, true, false, 0, new Entry(new byte[] {1}, value, round)));

@@ -18,6 +18,7 @@ import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.EventQueue;
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.runtime.Trace;
 import dev.currant.simulation.scenario.Fault;
@@ -226,7 +227,8 @@ class ReadReplicaTest {
     getReplica(voter.getIndex())
         .submitWrite(
             shard.getKeySpace().getKey(SALE_KEY_INDEX),
-            new byte[valueBytesByVoter[voter.getIndex()]],
+            RandomValues.createValue(
+                valueBytesByVoter[voter.getIndex()], sentNanos + voter.getIndex()),
             new RequestOptions(),
             new RequestCallback<>() {
               @Override

@@ -12,6 +12,7 @@ import dev.currant.simulation.check.LinearizabilityCheck.Position;
 import dev.currant.simulation.client.RecordedCall;
 import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.runtime.MachineClock;
+import dev.currant.simulation.runtime.RandomValues;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,9 @@ final class TrafficCall extends RecordedCall {
   public byte @Nullable [] getValue() {
     return isDelete
         ? null
-        : ByteBuffer.allocate(computeValueBytes(writeId)).putInt(writeId).array();
+        : ByteBuffer.wrap(RandomValues.createValue(computeValueBytes(writeId), writeId))
+            .putInt(writeId)
+            .array();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.currant.simulation.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.RowTable;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class ImportedRowOrderTest {
     shard.runFor(500);
     // The read replica loses its streams, and its catch-up waits.
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
-    shard.writeKey(1, new byte[128 << 10]);
+    shard.writeKey(1, RandomValues.createValue(128 << 10, 1));
     shard.runFor(200);
     shard.pauseCatchUp(READ_REPLICA, 500);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.PeerTransport;
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ class LostStreamReadTest {
   @Test
   void valueThatOnlyTheCatchUpCanBringIsRefusedBeforeTheDeadline() {
     loseStreamsAfterOneVote();
-    shard.writeKey(0, new byte[PeerTransport.MAX_PACKET_BYTES]);
+    shard.writeKey(0, RandomValues.createValue(PeerTransport.MAX_PACKET_BYTES, 1));
 
     CompletableFuture<ReadResult> read = startReadAfterHealing();
     shard.runUntil(read::isDone);

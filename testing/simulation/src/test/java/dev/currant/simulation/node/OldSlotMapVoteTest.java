@@ -7,11 +7,14 @@ import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.scenario.TrafficPhase;
+import dev.currant.simulation.storage.KeySpace;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -22,7 +25,7 @@ class OldSlotMapVoteTest {
   private static final int KEY = 0;
   private static final int READ_REPLICA = 3;
   private static final int STREAM_BUFFER_BYTES = 64 << 10;
-  private static final byte[] STALLING_VALUE = new byte[5000];
+  private static final int STALLING_VALUE_BYTES = 5000;
 
   /** Voter 2 will discard the entry once its streams bring the release. */
   @Test
@@ -90,20 +93,22 @@ class OldSlotMapVoteTest {
     scenario.setRoundTripsMillis(4, 4, 4);
     scenario.streamBufferBytes = STREAM_BUFFER_BYTES;
     scenario.addReadReplica(0);
-    BitSet slots = new BitSet();
-    slots.set(0, Slots.SLOT_COUNT);
+    // A control row lists the slots. Random ones do not compress, so it stalls a new stream too.
+    BitSet slots = BitSet.valueOf(RandomValues.createValue(Slots.SLOT_COUNT / Byte.SIZE, 1));
+    KeySpace keySpace = new KeySpace(scenario.keySuffix, scenario.longKeys);
+    IntStream.of(0, keySpace.getSlot(KEY), keySpace.getSlot(1)).forEach(slots::set);
     scenario.moves.add(new ScheduledMove(2 * SECOND, new SlotMove(1, 0, 1, slots)));
     scenario.moves.add(new ScheduledMove(2 * SECOND, new SlotMove(2, 1, 0, slots)));
     scenario.oldTopologyNodeIndex = 2;
     scenario.trafficPhases.add(new TrafficPhase(0, 60 * SECOND, 0, 0, 0, 1, 0, 0, 0));
     ScriptedShard shard = new ScriptedShard(scenario);
     shard.changeLinksTo(2, link -> link.maxPacketBytes = 1000);
-    shard.writeKey(1, STALLING_VALUE);
+    shard.writeKey(1, RandomValues.createValue(STALLING_VALUE_BYTES, -1));
     shard.runUntil(() -> shard.getReplica(0).getSlotAccess().getEpoch(0) == 2);
     if (overflowsStreams) {
       shard.runUntil(() -> shard.getReplica(0).getSlotAccess().canWrite(0));
-      for (int index = 0; index < STREAM_BUFFER_BYTES / STALLING_VALUE.length; index++) {
-        shard.writeKey(1, STALLING_VALUE);
+      for (int index = 0; index < STREAM_BUFFER_BYTES / STALLING_VALUE_BYTES; index++) {
+        shard.writeKey(1, RandomValues.createValue(STALLING_VALUE_BYTES, index));
       }
     }
     shard.runFor(500);

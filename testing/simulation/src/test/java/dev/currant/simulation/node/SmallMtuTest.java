@@ -2,6 +2,7 @@ package dev.currant.simulation.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.scenario.Scenario;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +32,7 @@ class SmallMtuTest {
   @ParameterizedTest
   @ValueSource(ints = {1000, 1200, 10_000})
   void largeValueIsReplicated(int valueBytes) {
-    long version = shard.writeKey(0, new byte[valueBytes]);
+    long version = shard.writeKey(0, RandomValues.createValue(valueBytes, 1));
 
     assertThat(readVersion(2)).isEqualTo(version);
   }
@@ -42,7 +43,7 @@ class SmallMtuTest {
   void quorumReplyArrives(int valueBytes) {
     shard.pauseCatchUp(READ_REPLICA, 10_000);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
-    long version = shard.writeKey(0, new byte[valueBytes]);
+    long version = shard.writeKey(0, RandomValues.createValue(valueBytes, 1));
     shard.writeKey(1, new byte[2 * STREAM_BUFFER_BYTES]);
     shard.runFor(200);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);
