@@ -40,3 +40,9 @@ Blocks share no history. A window across blocks would help the small ones, but n
 The cache's symbol tables would make values smaller still. They would have to be sent in each stream, and leave a record's 50 bytes of header as they are.
 
 Nine tests had made large packets from arrays of zeros. Several still passed without reaching their faults, and now use random values.
+
+## Duplicates hid losses
+
+With the new packet sizes, the recorded scenario 9137308 failed its availability check in 2 of 250 runs. Its links lose 1% and duplicate 10% of the packets.
+The receiver counted each duplicate, so the measured loss was negative, and the streams sent no repeat at all. One lost retransmission then stalled writes for 0.8 s. Receivers now count each packet number once.
+Encrypted links were not affected, since they drop duplicates earlier.

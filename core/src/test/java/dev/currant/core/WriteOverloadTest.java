@@ -55,7 +55,7 @@ class WriteOverloadTest {
     shard.maxPacketsPerStep = PACKETS_PER_MILLI;
     Writer[] writers = new Writer[coordinatorCount];
     Arrays.setAll(
-        writers, index -> new Writer(index, 3 * SATURATING_WINDOW_SIZE / coordinatorCount, 100));
+        writers, index -> new Writer(index, 4 * SATURATING_WINDOW_SIZE / coordinatorCount, 100));
     var _ = measureWaitingReadShare(2_000, writers);
 
     assertThat(measureWaitingReadShare(4_000, writers)).isLessThan(0.01);

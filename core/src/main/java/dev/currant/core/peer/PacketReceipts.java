@@ -9,6 +9,7 @@ import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.ReplayWindow;
 
 /**
  * What this replica has received from one peer, and the status that echoes it. Owned by the replica
@@ -29,6 +30,7 @@ public final class PacketReceipts {
   private long newestSample = WindowedMaximum.EMPTY;
   private long newestReport = WindowedMaximum.EMPTY;
   private long clockAtEcho = PeerStatus.NO_CLOCK;
+  private final ReplayWindow receivedNumbers = new ReplayWindow();
   private long highestPacketNumber;
   private long receivedPacketCount;
 
@@ -42,7 +44,11 @@ public final class PacketReceipts {
 
   /** Returns false if a packet that was sent later has already arrived. */
   boolean recordPacket(PacketHeader header, long nowNanos) {
-    receivedPacketCount++;
+    // A duplicate would hide a loss, and so leave the stream without redundancy.
+    if (receivedNumbers.isUnseen(header.packetNumber)) {
+      receivedNumbers.recordCounter(header.packetNumber);
+      receivedPacketCount++;
+    }
     highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
     if (header.sendNanos < newestSendNanos) {
       return false;

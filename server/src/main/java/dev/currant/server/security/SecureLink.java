@@ -4,6 +4,7 @@ import static dev.currant.server.security.DatagramHeader.CHALLENGE;
 import static dev.currant.server.security.DatagramHeader.DATA;
 import static dev.currant.server.security.DatagramHeader.HEADER_BYTES;
 
+import dev.currant.core.wire.ReplayWindow;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.PeerTransport;
+import dev.currant.core.wire.ReplayWindow;
 import dev.currant.server.security.SecureLink.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -93,10 +93,14 @@ class OldSlotMapVoteTest {
     scenario.setRoundTripsMillis(4, 4, 4);
     scenario.streamBufferBytes = STREAM_BUFFER_BYTES;
     scenario.addReadReplica(0);
-    // A control row lists the slots. Random ones do not compress, so it stalls a new stream too.
-    BitSet slots = BitSet.valueOf(RandomValues.createValue(Slots.SLOT_COUNT / Byte.SIZE, 1));
-    KeySpace keySpace = new KeySpace(scenario.keySuffix, scenario.longKeys);
-    IntStream.of(0, keySpace.getSlot(KEY), keySpace.getSlot(1)).forEach(slots::set);
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    if (overflowsStreams) {
+      // A control row lists the slots. Random ones do not compress, so it stalls a new stream too.
+      slots.and(BitSet.valueOf(RandomValues.createValue(Slots.SLOT_COUNT / Byte.SIZE, 1)));
+      KeySpace keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
+      IntStream.of(0, keySpace.getSlot(KEY), keySpace.getSlot(1)).forEach(slots::set);
+    }
     scenario.moves.add(new ScheduledMove(2 * SECOND, new SlotMove(1, 0, 1, slots)));
     scenario.moves.add(new ScheduledMove(2 * SECOND, new SlotMove(2, 1, 0, slots)));
     scenario.oldTopologyNodeIndex = 2;

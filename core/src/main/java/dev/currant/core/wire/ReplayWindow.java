@@ -1,16 +1,16 @@
-package dev.currant.server.security;
+package dev.currant.core.wire;
 
-/** Remembers which of a session's recent counters were accepted. Owned by one thread. */
-final class ReplayWindow {
+/** Remembers which of a sender's recent counters were accepted. Owned by one thread. */
+public final class ReplayWindow {
   private static final int WORD_COUNT = 256;
 
   /** A counter this far below the highest one is refused. One word is only partly in use. */
-  static final int WINDOW_SIZE = (WORD_COUNT - 1) * Long.SIZE;
+  public static final int WINDOW_SIZE = (WORD_COUNT - 1) * Long.SIZE;
 
   private final long[] words = new long[WORD_COUNT];
   private long highestCounter;
 
-  boolean isUnseen(long counter) {
+  public boolean isUnseen(long counter) {
     return counter > highestCounter
         || (counter >= 0
             && highestCounter - counter < WINDOW_SIZE
@@ -18,7 +18,7 @@ final class ReplayWindow {
   }
 
   /** Call it only for an authentic datagram for which {@link #isUnseen} returned true. */
-  void recordCounter(long counter) {
+  public void recordCounter(long counter) {
     if (counter > highestCounter) {
       long highestWord = highestCounter / Long.SIZE;
       long newWordCount = Math.min(counter / Long.SIZE - highestWord, WORD_COUNT);
