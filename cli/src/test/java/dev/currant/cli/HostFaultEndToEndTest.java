@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.currant.cluster.process.Polling;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,7 +32,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs {@code currant server} as node a0 of a real cluster while the operating system fails it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HostFaultEndToEndTest {
-  private static final String VALUE = "v".repeat(30_000);
+
+  /** Does not compress, so that its table file extends past the unreadable offset. */
+  private static final String VALUE = new BigInteger(120_000, new Random(1)).toString(16);
 
   private final List<Socket> sockets = new ArrayList<>();
   @AutoClose private TestCluster cluster;
