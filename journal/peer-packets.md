@@ -46,3 +46,5 @@ Nine tests had made large packets from arrays of zeros. Several still passed wit
 With the new packet sizes, the recorded scenario 9137308 failed its availability check in 2 of 250 runs. Its links lose 1% and duplicate 10% of the packets.
 The receiver counted each duplicate, so the measured loss was negative, and the streams sent no repeat at all. One lost retransmission then stalled writes for 0.8 s. Receivers now count each packet number once.
 Encrypted links were not affected, since they drop duplicates earlier.
+
+Seed 125 then failed that check too. At W = N, a voter told the sequencer that it had sent its lower writes while a batch still waited for a stamp below that clock. Updates overtook such batches, whose writers got `UNKNOWN`. `computeSentClock` now covers them.

@@ -146,7 +146,11 @@ final class WriteAdmission {
       progressed = admitBulkWrites(ordinaryWrites.isEmpty(), nowNanos);
     }
     batches.sendBatches(bulkPacer.getStagedBytesPerSecond(), nowNanos);
-    return !ordinaryWrites.isEmpty() || !bulkWrites.isEmpty() || batches.peekFirst() != null;
+    return !ordinaryWrites.isEmpty() || hasQueuedBulkWrites();
+  }
+
+  boolean hasQueuedBulkWrites() {
+    return !bulkWrites.isEmpty() || batches.peekFirst() != null;
   }
 
   /** Returns the floor of the oldest queued ordinary write, or {@link ClockQuorum#NO_FLOOR}. */

@@ -131,10 +131,12 @@ public final class WriteCoordinator {
 
   /** Returns {@code SequencerStatus.sentClock}. */
   public long computeSentClock(long nowNanos) {
-    long unstampedClock =
-        Math.min(
-            admission.getOldestFloor(),
-            clockQuorum.predictLowestFloor(nowNanos) - STAMP_RANGE_NANOS);
+    long lowestFloor = clockQuorum.predictLowestFloor(nowNanos);
+    if (admission.hasQueuedBulkWrites()) {
+      // Their stamps follow the reserved clock, which at W = N lies below every new floor.
+      lowestFloor = Math.min(lowestFloor, clockQuorum.getReservedClock());
+    }
+    long unstampedClock = Math.min(admission.getOldestFloor(), lowestFloor - STAMP_RANGE_NANOS);
     long unsentStamp =
         Math.min(commitWait.getLowestWaitingStamp(), commitWait.getLowestUnflushedStamp());
     return Math.min(unstampedClock, unsentStamp - 1);
