@@ -84,7 +84,7 @@ public final class StreamSender {
 
   /** Returns how many whole segments the open block takes if it does not compress. */
   private long countUnpackedSegments() {
-    return (openSegment.position() + packer.getOpenBytes()) / SEGMENT_BYTES;
+    return ((long) openSegment.position() + packer.getOpenBytes()) / SEGMENT_BYTES;
   }
 
   public long getUnsentBytes() {
