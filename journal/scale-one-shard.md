@@ -12,3 +12,28 @@ The smallest cluster for them has 6 nodes of eight cores, 12 clients of four and
 
 ## The rule for rejecting machines
 Fixed before the first start: a machine is exchanged if `check-network` reports steal time over a tenth of its cores, in one check before the load. No machine is exchanged and no run is dropped afterwards.
+
+## First rehearsal
+The build was 08bda811 with LZ4 in the row files, `direct_io=true` and `log_retention_mb=1024`. The regions were 12, 70 and 62 ms apart with 0.1% loss, and TLS was on.
+**It missed 10 ms by far.** The rule rejected 7 of 18 machines, and the hosts were much busier than at [the full-size run](scale-full-size.md): the bare network had p99 8.6 to 14.4 ms before the load, with one client at 73, and 7.5 to 49 later.
+
+| step | result |
+| --- | --- |
+| Loading 100 million rows | 501 s. A node then had 11.8 GB of rows on disk, and 13.6 GB in its cache. Uncompressed rows would not have fitted the 24 GB of free disk. |
+| Read replicas in that load | Two of three never caught up, and filled their disks: [bug 1110](bug-1110-load-overruns-read-replicas.md). From an empty disk they served after about 135 s. |
+| A start of all six nodes | The cache was full after 110 to 175 s. |
+| 500,000 reads/s and 15,000 writes/s, at once after the load | Read p99 549 / 399 / 254 ms |
+| The same, while two read replicas still filled their caches | 122 / 565 / 103 ms, and 0.1% of the reads in `b` failed. Two clients in `a` with under 0.1 cores of steal time had 6.0 and 6.3 ms; their neighbor with 2.1 cores had 166. |
+| A tenth of the reads plain, a sale of 5,000 updates/s, a freeze and a kill | 2.6% of the requests failed outside the faults, most as the sale began and as the frozen voter woke. No unit was sold twice. |
+| Power loss of one voter, of two, and twice of all six nodes, under 6,500 writes and updates/s on 1 million keys | All six checks held on 6.9 million reads. No unit was sold twice, and the replicas' digests were equal. |
+
+### Causes
+1. **Peer packets.** A voter sent 31,000 to 39,000 packets/s, and 56,000 with plain reads and the sale; a read replica received 25,000. Each voter relayed every value to all five members, in segments of 982 bytes, and sent each segment twice against loss.
+   Four shards double each node's writes, and [the smaller segments](bug-510-small-mtu-stops-writes.md) add a quarter. At 56,000, the host's tunnel thread was 78% busy.
+2. **A starved client blamed its nodes.** With half of its cores stolen, it sent 716,000 items to other regions, while its neighbors read from the same nodes in 6 ms.
+3. **The first update ran on cold code.** The warm-up had no updates, hashes or expiry. As the sale began, the nodes' gaps rose from -23 ms to between 170 and 1,600.
+   With them in the warm-up, `scenarios/sale-checkout.yaml` on one machine had a worst-region p99 of 6.3, 2.6 and 2.3 ms, against 10.1, 3.9 and 4.7 before, alternating. The first pair's host was busy, and both of its runs missed in their worst window.
+4. **A waking voter disturbed the others.** Their gaps rose to 750 ms, and reads failed in all regions for about 3 s.
+
+The run with plain reads also reported 2.8 million stale reads. That was the checker: it gave a plain reply from the loaded catalog version 0, and that catalog version 1. The five examples that it kept were all of that kind, and `MergedHistoryTest` now has the case.
+That run therefore says nothing about the staleness of plain reads.
