@@ -44,29 +44,39 @@ public final class ReplyBuffer {
   /** Returns a reader positioned at the next complete reply, or null if there is none yet. */
   public @Nullable RespReader pollReply() throws ProtocolException {
     byte[] bytes = buffer.array();
-    while (missingElementCount > 0) {
-      int lineEnd = scanIndex;
-      while (lineEnd < end && bytes[lineEnd] != '\n') {
-        lineEnd++;
-      }
+    int index = scanIndex;
+    long missingCount = missingElementCount;
+    while (missingCount > 0 && index < end) {
+      byte type = bytes[index];
+      int packedHeader = Words.parseShortHeader(bytes, index);
+      int lineEnd =
+          packedHeader != Words.NO_HEADER
+              ? index + Words.getHeaderBytes(packedHeader) - 1
+              : Words.findLineFeed(bytes, index, end);
       if (lineEnd >= end) {
-        return null;
+        break;
       }
       int nextIndex = lineEnd + 1;
-      switch (bytes[scanIndex]) {
-        case '$' -> {
-          int byteCount = parseLength(bytes, lineEnd);
-          nextIndex += byteCount < 0 ? 0 : byteCount + 2;
-        }
-        case '*' -> missingElementCount += Math.max(0, parseLength(bytes, lineEnd));
-        case '+', '-', ':' -> {}
-        default -> throw new ProtocolException("unexpected RESP type byte " + bytes[scanIndex]);
+      if (type == '$' || type == '*') {
+        int length =
+            packedHeader != Words.NO_HEADER
+                ? Words.getHeaderNumber(packedHeader)
+                : parseLength(bytes, index, lineEnd);
+        nextIndex += type == '$' && length >= 0 ? length + 2 : 0;
+        missingCount += type == '*' ? Math.max(0, length) : 0;
+      } else if (type != '+' && type != '-' && type != ':') {
+        throw new ProtocolException("unexpected RESP type byte " + type);
       }
       if (nextIndex > end) {
-        return null;
+        break;
       }
-      scanIndex = nextIndex;
-      missingElementCount--;
+      index = nextIndex;
+      missingCount--;
+    }
+    scanIndex = index;
+    missingElementCount = missingCount;
+    if (missingCount > 0) {
+      return null;
     }
     reader.startReply(bytes, replyStart, scanIndex);
     replyStart = scanIndex;
@@ -74,11 +84,12 @@ public final class ReplyBuffer {
     return reader;
   }
 
-  private int parseLength(byte[] bytes, int lineEnd) throws ProtocolException {
-    if (bytes[scanIndex + 1] == '-') {
+  private static int parseLength(byte[] bytes, int lineStart, int lineEnd)
+      throws ProtocolException {
+    if (bytes[lineStart + 1] == '-') {
       return -1;
     }
-    long length = RespReader.parseDigits(bytes, scanIndex + 1, lineEnd - 1);
+    long length = RespReader.parseDigits(bytes, lineStart + 1, lineEnd - 1);
     if (length > MAX_REPLY_BYTES) {
       throw createSizeError();
     }

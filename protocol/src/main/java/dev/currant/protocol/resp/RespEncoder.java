@@ -170,7 +170,12 @@ public class RespEncoder {
 
   protected final void putDigits(long value, int offset, int digitCount) {
     long remainder = value;
-    for (int index = offset + digitCount - 1; index >= offset; index--) {
+    int index = offset + digitCount - 1;
+    for (; index - offset >= Long.BYTES - 1; index -= Long.BYTES) {
+      Words.putEightDigits(buffer, index - (Long.BYTES - 1), (int) (remainder % 100_000_000));
+      remainder /= 100_000_000;
+    }
+    for (; index >= offset; index--) {
       buffer[index] = (byte) ('0' + remainder % 10);
       remainder /= 10;
     }

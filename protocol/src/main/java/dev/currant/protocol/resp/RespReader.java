@@ -6,7 +6,6 @@ import dev.currant.protocol.SessionToken;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over one reply that {@link ReplyBuffer} found to be complete. Not thread-safe. */
@@ -105,16 +104,14 @@ public final class RespReader {
 
   public long readVersion() throws ProtocolException {
     readString();
-    boolean valid = stringEnd - stringStart == VERSION_DIGIT_COUNT;
-    long version = 0;
-    for (int index = stringStart; valid && index < stringEnd; index++) {
-      valid = HexFormat.isHexDigit(buffer[index]);
-      version = version << 4 | (valid ? HexFormat.fromHexDigit(buffer[index]) : 0);
+    if (stringEnd - stringStart == VERSION_DIGIT_COUNT) {
+      long highHalf = Words.parseHexDigits(buffer, stringStart);
+      long lowHalf = Words.parseHexDigits(buffer, stringStart + Long.BYTES);
+      if ((highHalf | lowHalf) >= 0) {
+        return highHalf << Integer.SIZE | lowHalf;
+      }
     }
-    if (!valid) {
-      throw new ProtocolException("version is not 16 hex digits");
-    }
-    return version;
+    throw new ProtocolException("version is not 16 hex digits");
   }
 
   public LeaseGrant readLeaseGrant() throws ProtocolException {
@@ -201,12 +198,10 @@ public final class RespReader {
       throw new ProtocolException(
           "expected RESP type " + expectedType + ", found " + (char) peekType());
     }
-    int start = position + 1;
-    // Nearly all lengths have one digit.
-    int digit = buffer[start] - '0';
-    if (digit >= 0 && digit <= 9 && buffer[start + 1] == '\r' && buffer[start + 2] == '\n') {
-      position = start + 3;
-      return digit;
+    int packedHeader = Words.parseShortHeader(buffer, position);
+    if (packedHeader != Words.NO_HEADER) {
+      position += Words.getHeaderBytes(packedHeader);
+      return Words.getHeaderNumber(packedHeader);
     }
     readLine();
     return parseDigits(buffer, stringStart, stringEnd);
@@ -214,10 +209,7 @@ public final class RespReader {
 
   private void readLine() {
     stringStart = position + 1;
-    int lineEnd = stringStart;
-    while (buffer[lineEnd] != '\n') {
-      lineEnd++;
-    }
+    int lineEnd = Words.findLineFeed(buffer, stringStart, limit);
     stringEnd = Math.max(stringStart, lineEnd - 1);
     position = lineEnd + 1;
   }

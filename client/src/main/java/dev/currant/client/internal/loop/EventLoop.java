@@ -106,8 +106,7 @@ public final class EventLoop implements IoThread.Task {
     } while (!newestSubmission.compareAndSet(request.nextRequest, request));
     if (stopping) {
       failSubmissions();
-    } else if (clock.getNanos() >= Math.min(hold.endNanos, nextTimerNanos)) {
-      // The clock is read after the push, so the iteration at the hold's end takes the request.
+    } else if (request.getStartNanos() >= Math.min(hold.endNanos, nextTimerNanos)) {
       thread.wakeThread();
     }
   }

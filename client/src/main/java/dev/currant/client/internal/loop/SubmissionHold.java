@@ -9,7 +9,9 @@ import dev.currant.protocol.routing.TimerWheel;
 public final class SubmissionHold extends TimerWheel.Timer {
   volatile long endNanos;
 
-  /** The iteration that follows takes the submissions. */
+  /** The rest of this iteration takes the submissions of all callers that saw the hold. */
   @Override
-  public void handleTimer(long nowNanos) {}
+  public void handleTimer(long nowNanos) {
+    endNanos = 0;
+  }
 }

@@ -4,6 +4,7 @@ import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.routing.Times;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 public final class RequestEncoder {
@@ -38,10 +39,18 @@ public final class RequestEncoder {
   private byte[] encodedClock = new byte[0];
   private long sendNanos;
 
+  /** The last read of this chunk whose options were encoded, and their range in the writer. */
+  private @Nullable Request suffixRead;
+
+  private long suffixTimeoutMillis;
+  private int suffixStart;
+  private int suffixLength;
+
   /** Starts the bytes of one system call, whose requests all carry the time {@code nowNanos}. */
   public void startChunk(long nowNanos) {
     sendNanos = nowNanos;
     writer.clearBytes();
+    suffixRead = null;
 
     clockWriter.writeRaw(CLOCK);
     clockWriter.writeBulkNumber(nowNanos);
@@ -70,6 +79,34 @@ public final class RequestEncoder {
     writer.writeRaw(TAG);
     writer.writeBulkNumber(tag);
     request.encodeCommand(writer);
+    if (suffixRead != null
+        && timeoutMillis == suffixTimeoutMillis
+        && hasEqualOptions(request, suffixRead)) {
+      writer.writeRaw(writer.getBuffer(), suffixStart, suffixLength);
+      return;
+    }
+    int optionStart = writer.getSize();
+    encodeOptions(request, timeoutMillis);
+    if (request.isRead() && request.countFallbackArguments() == 0) {
+      suffixRead = request;
+      suffixTimeoutMillis = timeoutMillis;
+      suffixStart = optionStart;
+      suffixLength = writer.getSize() - optionStart;
+    }
+  }
+
+  /** All calls of a chunk began before it, so the token of its first read serves the others too. */
+  @SuppressWarnings("ReferenceEquality") // Callers reuse their options.
+  private static boolean hasEqualOptions(Request request, Request read) {
+    return request.isRead()
+        && request.options == read.options
+        && request.session == read.session
+        && request.countFallbackArguments() == 0
+        && request.allowsForwarding == read.allowsForwarding
+        && request.checksVersions() == read.checksVersions();
+  }
+
+  private void encodeOptions(Request request, long timeoutMillis) {
     if (request.isRead()) {
       readOptionEncoder.encodeOptions(request.options, writer);
       request.encodeFallback(writer, sendNanos);

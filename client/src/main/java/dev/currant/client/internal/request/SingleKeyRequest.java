@@ -30,6 +30,8 @@ public abstract class SingleKeyRequest<T> extends Request {
     T value = result;
     if (error != null) {
       future.dispatchCompletion(() -> future.completeExceptionally(error));
+    } else if (value != null && getShard().callbackExecutor == null) {
+      future.complete(value);
     } else if (value != null) {
       future.dispatchCompletion(() -> future.complete(value));
     }
