@@ -28,6 +28,7 @@ public final class FakeCluster implements AutoCloseable {
   final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
   public final List<FakeNode> readReplicas = new CopyOnWriteArrayList<>();
   volatile String password;
+  volatile String advertisedHost = "127.0.0.1";
 
   private volatile int shardCount;
   volatile int topologyVersion = 1;
@@ -145,9 +146,12 @@ public final class FakeCluster implements AutoCloseable {
     return node;
   }
 
-  private static String encodeNode(String nodeId, String encodedRegion, FakeNode node) {
+  private String encodeNode(String nodeId, String encodedRegion, FakeNode node) {
     return encodeArray(
-        encodeBulk(nodeId), encodedRegion, encodeBulk("127.0.0.1"), ":" + node.getPort() + "\r\n");
+        encodeBulk(nodeId),
+        encodedRegion,
+        encodeBulk(advertisedHost),
+        ":" + node.getPort() + "\r\n");
   }
 
   @Override

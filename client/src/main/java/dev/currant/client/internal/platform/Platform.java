@@ -20,6 +20,9 @@ public interface Platform {
   /** Looks up {@code host}, which may block. The result is unresolved if the lookup fails. */
   InetSocketAddress resolveAddress(String host, int port);
 
+  /** Makes the next {@link #resolveAddress} of {@code host} bypass the cache, if there is one. */
+  default void expireAddress(String host) {}
+
   IoThread createIoThread(String name) throws IOException;
 
   /** Blocks an application's thread until {@code future} is complete, and throws its failure. */

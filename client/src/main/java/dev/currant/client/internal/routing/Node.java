@@ -371,7 +371,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       context.suspicionCount.increment();
     }
     if ((!healthy || degraded) && detector.hasProbeReply()) {
-      context.refresher.requestRefresh(this);
+      requestRefresh();
       if (!current.endpoint.address().equals(getAddress().socketAddress())) {
         throw new IOException("the node's address changed");
       }
@@ -427,9 +427,13 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     long delayNanos = context.platform.getRandom().nextLong(backoffNanos / 2, backoffNanos);
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
-    context.refresher.requestRefresh(this);
+    requestRefresh();
     abortConnection(exception.toString());
     endFirstAttempt();
+  }
+
+  private void requestRefresh() {
+    context.refresher.requestRefresh(this, getAddress().socketAddress().getHostString());
   }
 
   private void abortConnection(String reason) {

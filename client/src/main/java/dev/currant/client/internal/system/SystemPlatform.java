@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The JDK's clocks, threads, sockets and randomness. */
 public final class SystemPlatform implements Platform, ClientClock {
+  private final AddressResolver resolver = new AddressResolver();
   private final long offsetNanos =
       ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
 
@@ -41,7 +42,12 @@ public final class SystemPlatform implements Platform, ClientClock {
 
   @Override
   public InetSocketAddress resolveAddress(String host, int port) {
-    return new InetSocketAddress(host, port);
+    return resolver.resolveAddress(host, port);
+  }
+
+  @Override
+  public void expireAddress(String host) {
+    resolver.expireAddress(host);
   }
 
   @Override

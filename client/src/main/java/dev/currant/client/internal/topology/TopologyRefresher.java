@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +58,7 @@ public final class TopologyRefresher extends TimerWheel.Timer {
   private final TopologyFetcher fetcher;
   private final List<InetSocketAddress> seeds;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
-  private final Set<Object> requesters = ConcurrentHashMap.newKeySet();
+  private final Map<Object, String> hostsByRequester = new ConcurrentHashMap<>();
 
   /** A node that has reported a later version. */
   private final AtomicReference<@Nullable InetSocketAddress> laterVersionSource =
@@ -113,9 +114,12 @@ public final class TopologyRefresher extends TimerWheel.Timer {
     return topology;
   }
 
-  /** Thread-safe. Requests that arrive before a refresh starts share it. */
-  public void requestRefresh(Object requester) {
-    requesters.add(requester);
+  /**
+   * Thread-safe. Requests that arrive before a refresh starts share it. It looks up the requester's
+   * {@code host} again.
+   */
+  public void requestRefresh(Object requester, String host) {
+    hostsByRequester.put(requester, host);
     if (!refreshRequested.getAndSet(true)) {
       loop.submitTask(this::advanceState);
     }
@@ -123,7 +127,7 @@ public final class TopologyRefresher extends TimerWheel.Timer {
 
   /** Thread-safe. Among hundreds of nodes some are always suspected for a moment. */
   public void withdrawRequest(Object requester) {
-    requesters.remove(requester);
+    hostsByRequester.remove(requester);
   }
 
   @Override
@@ -145,9 +149,11 @@ public final class TopologyRefresher extends TimerWheel.Timer {
       return;
     }
     if (state == State.DELAYING && nowNanos >= stateEndNanos) {
-      if (nowNanos >= periodEndNanos || !Collections.disjoint(requestersBeforeDelay, requesters)) {
+      if (nowNanos >= periodEndNanos
+          || !Collections.disjoint(requestersBeforeDelay, hostsByRequester.keySet())) {
         refreshRequested.set(false);
-        requesters.clear();
+        new HashSet<>(hostsByRequester.values()).forEach(platform::expireAddress);
+        hostsByRequester.clear();
         refreshTopology(selectCandidates(), 0);
         return;
       }
@@ -155,7 +161,7 @@ public final class TopologyRefresher extends TimerWheel.Timer {
     }
     if (state == State.IDLE && (refreshRequested.getAndSet(false) || nowNanos >= periodEndNanos)) {
       state = State.DELAYING;
-      requestersBeforeDelay = new HashSet<>(requesters);
+      requestersBeforeDelay = new HashSet<>(hostsByRequester.keySet());
       // The random delay limits the rate, and spreads out clients that saw the same failure.
       stateEndNanos = nowNanos + platform.getRandom().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     }

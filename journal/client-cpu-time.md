@@ -1,0 +1,1 @@
+# The Java client's CPU time
