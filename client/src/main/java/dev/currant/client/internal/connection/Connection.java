@@ -62,6 +62,9 @@ public final class Connection {
   /** Nodes skip it without a reply. */
   private static final byte[] EMPTY_COMMAND = {'*', '0', '\r', '\n'};
 
+  /** A read of a whole TLS record or more may have been cut short by a buffer's size. */
+  private static final int MIN_TRUNCATED_READ_BYTES = 16_000;
+
   public final Endpoint endpoint;
   public final long openedNanos;
   public final FailureDetector detector = new FailureDetector(PROBE_TIMEOUT_NANOS);
@@ -72,6 +75,7 @@ public final class Connection {
   private final Listener listener;
   private final @Nullable LeaseChannel leases;
   private final TopologyRefresher refresher;
+  private final EventLoop loop;
   private final ClientClock clock;
   private final NodeChannel channel;
   private final @Nullable Authenticator authenticator;
@@ -103,6 +107,7 @@ public final class Connection {
     this.leases = leases;
     this.refresher = refresher;
     this.coalescer = new SendCoalescer(refresher.getTopology().shards.size(), loop.networkDelay);
+    this.loop = loop;
     this.clock = loop.clock;
     this.openedNanos = clock.getNanos();
     this.keepAliveSentNanos = openedNanos;
@@ -263,8 +268,11 @@ public final class Connection {
   }
 
   private boolean readChunk() throws IOException {
-    if (replies.readFrom(channel.stream::read) == 0) {
+    int byteCount = replies.readFrom(channel.stream::read);
+    if (byteCount == 0) {
       return false;
+    } else if (byteCount >= MIN_TRUNCATED_READ_BYTES) {
+      loop.skipNextPause();
     }
     long nowNanos = clock.getNanos();
     for (RespReader reader = replies.pollReply(); reader != null; reader = replies.pollReply()) {

@@ -60,6 +60,7 @@ public final class EventLoop implements IoThread.Task {
   private long plannedStartNanos;
   private long stallEndNanos;
   private boolean hasSent;
+  private boolean skipsPause;
 
   /** A selector waits whole milliseconds, so the first submission from this time on wakes it. */
   private volatile long nextTimerNanos;
@@ -131,6 +132,11 @@ public final class EventLoop implements IoThread.Task {
     return requestRate.isReached();
   }
 
+  /** Lets the next poll follow at once, because a socket may have more input. */
+  public void skipNextPause() {
+    skipsPause = true;
+  }
+
   public void recordSocketEvent() {
     eventRate.recordEvent();
   }
@@ -170,6 +176,7 @@ public final class EventLoop implements IoThread.Task {
   @Override
   public long getNextIterationNanos() {
     plannedStartNanos = computeNextIterationNanos();
+    skipsPause = false;
     return plannedStartNanos;
   }
 
@@ -180,7 +187,7 @@ public final class EventLoop implements IoThread.Task {
 
   private long computeNextIterationNanos() {
     if (isPacing()) {
-      return iterationStartNanos + intervalNanos;
+      return iterationStartNanos + (skipsPause ? 0 : intervalNanos);
     }
     nextTimerNanos = timers.getNextExpiryNanos();
     return newestSubmission.get() == null && addedShards.isEmpty()
