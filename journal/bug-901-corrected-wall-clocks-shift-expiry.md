@@ -30,6 +30,8 @@ A final row stores the shard's lead in 8 more bytes, under the last free header 
 
 `DeadlineClock` clamps the shard's time between the time that a majority of the wall clocks has reached and the time that a majority has not passed. With three voters, both are the median.
 With two in reach, they are the two clocks, so one wrong clock beside a dead voter moves nothing. The lower of the two, which the slew uses, would have shortened every new TTL by that clock's lag.
+The first version clamped the shard's time itself. In seed 30951282, the shard led by 0.9 s and one wall clock by 27 s, so each brief partition stepped the clock between the two times.
+With a lead of an hour, that deleted keys; seed 47, on another schedule, lost one by the same step. The clock now keeps its earlier lead as far as the bounds allow.
 A lead of up to 20 ms counts as 0, so a healthy shard behaves as before. No packet changed: the peers' wall offsets were already in their status.
 
 Three other places compared a deadline with the shard's time:
@@ -42,7 +44,7 @@ Three other places compared a deadline with the shard's time:
 
 If most voters' wall clocks step forward wrongly, keys now expire early, as in Valkey. Before, that needed a restart during the step. Nothing can tell such a step from a correction.
 A key that was written with `EX` before a correction keeps its Unix deadline, so its TTL changes by the correction.
-With one voter dead, a second one's wall clock wrong and the shard's time wrong in the same direction, expiry follows the wrong time.
+A node that starts while one voter is dead, a second one's wall clock is wrong and the shard's time is wrong in the same direction follows the wrong time.
 
 ## Tests
 

@@ -22,6 +22,14 @@ The self-test compares that check with the exhaustive search on 3,000 random his
 
 Two planted bugs were caught in 6 s without a fault: a sequencer that uses an older base gave 66 violations of counters and 54 of registers, and an expiry that is 80 ms late gave 30.
 
+## First run
+
+`moves-purge` ran at feff34fa with three of its phases: a killed source voter, an erased destination voter and a freeze. It had three cores on a busy machine, instead of 12 idle ones.
+All checks of answers passed, on 55,418 updates and writes of these keys and 66,481 reads; 1,400 of the former got `UNKNOWN`. **Availability and deadlines failed**, even without a fault, so the run says nothing about them.
+
+Beside it, seed 30951304 failed `AVAILABILITY`, on a build between 875d6d2a and feff34fa. Eight of 261 requests to a healthy quorum failed, the first an update that the sequencer did not stamp in time.
+Slots were moving, and flushes were throttled by up to 490 ms. The guess is that the sequencer's role leaves a slow disk too late; that was not confirmed.
+
 ## Not checked
 
 - The availability of updates is printed, but has no limit.

@@ -12,11 +12,14 @@ import java.util.concurrent.TimeUnit;
  * journal/bug-901-corrected-wall-clocks-shift-expiry.md. Thread-safe.
  */
 public final class DeadlineClock {
-  /** Bounds of the majority's wall time minus the local monotonic time. */
-  private record WallOffsets(long lowestNanos, long highestNanos) {}
+  /**
+   * Bounds of the majority's wall time minus the local monotonic time. Within them, the shard keeps
+   * its earlier lead, so that the loss of a voter steps no clock.
+   */
+  private record WallOffsets(long lowestNanos, long highestNanos, long earlierLeadNanos) {}
 
   private final HybridClock shardClock;
-  private volatile WallOffsets wallOffsets = new WallOffsets(Long.MIN_VALUE, Long.MAX_VALUE);
+  private volatile WallOffsets wallOffsets = new WallOffsets(Long.MIN_VALUE, Long.MAX_VALUE, 0);
 
   public DeadlineClock(HybridClock shardClock) {
     this.shardClock = shardClock;
@@ -24,7 +27,8 @@ public final class DeadlineClock {
 
   /** A majority of the wall clocks has reached the first offset, and not passed the second. */
   public void setWallOffsets(long lowestNanos, long highestNanos) {
-    wallOffsets = new WallOffsets(lowestNanos, Math.max(lowestNanos, highestNanos));
+    long leadNanos = computeLeadMillis(shardClock.getShardOffsetNanos()) * Times.MILLISECOND;
+    wallOffsets = new WallOffsets(lowestNanos, Math.max(lowestNanos, highestNanos), leadNanos);
   }
 
   /** Returns the shard's time minus the Unix time; 0 while the shard follows its wall clocks. */
@@ -46,7 +50,11 @@ public final class DeadlineClock {
   private long computeLeadMillis(long shardOffsetNanos) {
     WallOffsets offsets = wallOffsets;
     long leadNanos =
-        shardOffsetNanos - Math.clamp(shardOffsetNanos, offsets.lowestNanos, offsets.highestNanos);
+        shardOffsetNanos
+            - Math.clamp(
+                shardOffsetNanos - offsets.earlierLeadNanos,
+                offsets.lowestNanos,
+                offsets.highestNanos);
     return Math.abs(leadNanos) <= HybridClock.MAX_FOLLOWING_LEAD_NANOS
         ? 0
         : leadNanos / Times.MILLISECOND;

@@ -20,7 +20,8 @@ public final class ExpiryCheck {
    *
    * @param startClock the lowest clock of a node that could answer, when the request was sent
    * @param endClock the highest clock of any node by the time of the reply
-   * @param startUnixMillis the lowest deadline clock of such a node, at the request or the reply
+   * @param startUnixMillis the lowest deadline clock of such a node, at the request, its arrival or
+   *     the reply
    * @param endUnixMillis the highest deadline clock of any node by the time of the reply
    */
   public record Observation(

@@ -67,6 +67,11 @@ class BoundedRequest implements Request {
   }
 
   @Override
+  public void observeUnixMillis(long unixMillis) {
+    call.observeUnixMillis(unixMillis);
+  }
+
+  @Override
   public void replyToRead(ReadResult result, long sessionClock) {
     call.replyToRead(result, sessionClock);
   }

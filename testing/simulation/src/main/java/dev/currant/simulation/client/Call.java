@@ -63,6 +63,7 @@ final class Call extends RecordedCall {
 
   // The reply sets these.
   long replySessionClock;
+  long lowestUnixMillis = Long.MAX_VALUE;
   int observedId = UpdateCheck.NO_OBSERVATION;
   boolean isSkipped;
   boolean precedesFinalization;
@@ -134,6 +135,11 @@ final class Call extends RecordedCall {
     options.timeoutNanos = timeoutNanos;
     options.fallbackNanos = fallbackNanos;
     options.sessionClock = foreignSessionClock;
+  }
+
+  @Override
+  public void observeUnixMillis(long unixMillis) {
+    lowestUnixMillis = Math.min(lowestUnixMillis, unixMillis);
   }
 
   @Override

@@ -160,11 +160,11 @@ public final class ExpiryWorkload {
 
   private void sendCall(Call call, Consumer<Call> listener) {
     long startClock = sampleClocks();
-    long startUnixMillis = sampleDeadlineClocks();
+    call.observeUnixMillis(sampleDeadlineClocks());
     call.completionListener =
         _ -> {
           sampleClocks();
-          long lowestUnixMillis = Math.min(startUnixMillis, sampleDeadlineClocks());
+          call.observeUnixMillis(sampleDeadlineClocks());
           boolean createsKey = call.condition == Update.Condition.ABSENT && !call.isSkipped;
           if (call.hasSucceeded() && (!call.isWrite || createsKey)) {
             boolean hasValue = !createsKey && call.writeId != ReadRecord.MISSING_VALUE;
@@ -177,7 +177,7 @@ public final class ExpiryWorkload {
                         hasValue,
                         startClock,
                         Math.max(highestClock, call.replySessionClock),
-                        lowestUnixMillis,
+                        call.lowestUnixMillis,
                         highestUnixMillis,
                         call));
           }

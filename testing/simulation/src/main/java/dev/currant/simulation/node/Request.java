@@ -37,6 +37,9 @@ public interface Request {
   /** Sets every option that the client sends. */
   void copyOptionsTo(RequestOptions options);
 
+  /** Reports the deadline clock of a node as it starts to handle the request. */
+  default void observeUnixMillis(long unixMillis) {}
+
   /** Precedes a successful reply, whose token also gets {@code SlotAccess.getFenceClock}. */
   default void receiveFenceClock(long fenceClock) {}
 

@@ -141,6 +141,7 @@ public final class RequestHandler {
     options.ttlMillis = 0;
     options.fallbackNanos = RequestOptions.NO_FALLBACK;
     request.copyOptionsTo(options);
+    request.observeUnixMillis(replica.getUnixMillis());
     long clientClockNanos = request.getClientClockNanos();
     options.lostNanos = 0;
     options.provenByEcho = false;

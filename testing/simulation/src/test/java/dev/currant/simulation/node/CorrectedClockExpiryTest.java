@@ -89,6 +89,18 @@ class CorrectedClockExpiryTest {
     assertThat(counter.readValue(0)).isEqualTo(5);
   }
 
+  /** The two remaining wall clocks allow both the true time and the shard's. */
+  @Test
+  void leadingShardKeepsItsUnixTimeWhenOnlyOneCorrectClockRemains() {
+    ScriptedCounter counter = startWithCorrectedClocks(HOUR);
+    ScriptedShard shard = counter.shard();
+    shard.getNode(0).getClock().stepWallClock(2 * HOUR);
+    writeValue(shard, createTtlOptions(60_000));
+    shard.killNode(2, /* downMillis= */ 60_000);
+    shard.runFor(5000);
+    assertThat(counter.readValue(0)).isEqualTo(5);
+  }
+
   /** A token can come from a shard whose time leads. */
   @Test
   void tokenThatIsAheadDoesNotMakeAKeyOverdue() {
