@@ -3,10 +3,14 @@ package dev.currant.history;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts estimated reads and their stale share per decade of stated risk. */
+/**
+ * Counts estimated reads and their stale share per tenth of stated confidence, and from 0.9 on per
+ * decade of stated risk.
+ */
 public final class CalibrationCounter {
   private static final double[] MIN_CONFIDENCES = {
-    0, 0.9, 0.99, 0.999, 0.9999, 0.99999, 0.999999, 0.9999999
+    0, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.99, 0.999, 0.9999, 0.99999, 0.999999,
+    0.9999999
   };
   private static final double Z_95_PERCENT = 1.96;
 

@@ -225,6 +225,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAFallbackThatWasNotRequested() {
+    addReads(1, 0, 0.999, false, ReadPath.FALLBACK);
+    assertBroken(Promise.CONFIDENCE);
+  }
+
+  @Test
   void detectsStaleReadsAcrossAlignedWindows() {
     addReads(50_000, 0, 0.999, false, ESTIMATE);
     addReads(100, 0, 0.999, true, ESTIMATE);

@@ -258,10 +258,11 @@ final class RecordingClient implements AutoCloseable {
         failedCount++;
         continue;
       }
-      estimateCount += item.getPath() == ReadPath.ESTIMATE ? 1 : 0;
+      estimateCount +=
+          item.getPath() == ReadPath.ESTIMATE || item.getPath() == ReadPath.FALLBACK ? 1 : 0;
       quorumCount += item.getPath() == ReadPath.QUORUM ? 1 : 0;
       leaseCount += item.getPath() == ReadPath.LEASE ? 1 : 0;
-      recorder.addRead(
+      var read =
           new ReadRecord(
               sentNanos,
               receivedNanos,
@@ -273,7 +274,11 @@ final class RecordingClient implements AutoCloseable {
               dataset.identifyValue(keyIndexes[index], item.getValue()),
               item.getVersion(),
               item.getConfidence(),
-              item.getPath()));
+              item.getPath());
+      recorder.addRead(
+          call.options().getFallbackMillis() == RequestOptions.NO_FALLBACK
+              ? read
+              : read.permitFallback());
     }
     recorder.finishRequest(
         new RequestSample(

@@ -8,6 +8,7 @@ import dev.currant.bench.scenario.Traffic;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;
 import dev.currant.history.ReadRecord;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +66,11 @@ final class TrafficSource {
                     RequestOptions.DEFAULT
                         .withConfidence(confidence)
                         .withQuorum(traffic.isQuorum()))
+            .map(
+                options ->
+                    traffic.hasFallback()
+                        ? options.withFallback(Duration.ofMillis(traffic.fallbackMillis()))
+                        : options)
             .toList();
     this.readMode = traffic.isQuorum() ? ReadRecord.Mode.QUORUM : ReadRecord.Mode.DYNAMIC;
   }

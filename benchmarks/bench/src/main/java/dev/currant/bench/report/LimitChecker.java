@@ -7,6 +7,7 @@ import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
 import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.scenario.ClientMode;
+import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Limit;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -130,6 +132,17 @@ public final class LimitChecker {
               .mapToObj(
                   percent -> new Observation("during faults that leave a quorum", 100 - percent))
               .toList();
+      case MIN_ISOLATED_SUCCESS_PERCENT ->
+          selectReadsInCut(Set.of(Condition.NO_QUORUM), Traffic::acceptsUnprovenRows)
+              .map(
+                  row ->
+                      new Observation(
+                          describeRow(row), 100 - computeErrorPercent(List.of(row)).orElseThrow()))
+              .toList();
+      case ISOLATED_READ_P99_MS ->
+          observeWorstWindows(
+              selectReadsInCut(
+                  Set.of(Condition.NO_QUORUM, Condition.DEGRADED), Traffic::hasFallback));
       case STALE_BUDGET_PERCENT ->
           List.of(
               new Observation("worst window", 100 * measurements.history().findWorstBudgetShare()));
@@ -219,6 +232,21 @@ public final class LimitChecker {
 
   private Stream<RequestRow> selectReads(Condition condition) {
     return selectRows(Set.of(condition)).filter(row -> !row.group().isWrite());
+  }
+
+  private Stream<RequestRow> selectReadsInCut(
+      Set<Condition> conditions, Predicate<Traffic> filter) {
+    if (!scenario.faults().stream().allMatch(Fault.OfLink.class::isInstance)) {
+      return Stream.empty();
+    }
+    return selectRows(conditions)
+        .filter(row -> !row.group().isWrite())
+        .filter(
+            row ->
+                selectTraffic(row)
+                    .allMatch(
+                        traffic ->
+                            traffic.kind() != Traffic.Kind.SESSIONS && filter.test(traffic)));
   }
 
   private Stream<RequestRow> selectNodeFaultReads() {

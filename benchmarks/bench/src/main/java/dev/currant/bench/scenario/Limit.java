@@ -23,6 +23,13 @@ public enum Limit {
   FAULT_FAILED_READS(0),
   /** Successful requests during faults, while the client can reach W connected replicas. */
   MIN_FAULT_SUCCESS_PERCENT(99),
+  /**
+   * Successful reads with {@code fallback_ms} or at confidence 0, per traffic name and isolated
+   * region. It applies if all faults are of links, and not to sessions, whose tokens may be ahead.
+   */
+  MIN_ISOLATED_SUCCESS_PERCENT(99.99),
+  /** As {@link #READ_P99_MS}, for those reads with {@code fallback_ms}, until the faults end. */
+  ISOLATED_READ_P99_MS(10),
   /** The share of its stale budget that the worst window uses. */
   STALE_BUDGET_PERCENT(Double.NaN),
   /** Stale reads in the worst window, for a run that must show that staleness is detected. */

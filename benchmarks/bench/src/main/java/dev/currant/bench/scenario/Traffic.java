@@ -1,5 +1,6 @@
 package dev.currant.bench.scenario;
 
+import dev.currant.client.RequestOptions;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  * @param name labels its rows in the report; sources with one name share their rows
  * @param readsPerSecond items, not requests, summed over {@code readRegions}
  * @param confidences each read request draws one of them
+ * @param fallbackMillis the {@code FALLBACK} of each read, or {@link RequestOptions#NO_FALLBACK}
  * @param firstKeyIndex with {@code keyCount}, the range of keys; it may lie past the catalog
  * @param stock the initial value of a checkout's counter
  */
@@ -22,6 +24,7 @@ public record Traffic(
     List<Integer> writeRegions,
     List<Double> confidences,
     boolean isQuorum,
+    int fallbackMillis,
     int pageSize,
     double deleteShare,
     int firstKeyIndex,
@@ -78,11 +81,21 @@ public record Traffic(
         writeRegions,
         confidences,
         isQuorum,
+        fallbackMillis,
         pageSize,
         deleteShare,
         firstKeyIndex,
         keyCount,
         stock);
+  }
+
+  public boolean hasFallback() {
+    return fallbackMillis != RequestOptions.NO_FALLBACK;
+  }
+
+  /** Returns whether the reads need no other region, unless they bring a token from one. */
+  public boolean acceptsUnprovenRows() {
+    return hasFallback() || (!isQuorum && confidences.stream().allMatch(value -> value == 0));
   }
 
   /** Returns the index of a checkout's counter. It is negative, and so outside the history. */

@@ -1,5 +1,6 @@
 package dev.currant.bench.scenario;
 
+import dev.currant.client.RequestOptions;
 import dev.currant.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,11 +65,16 @@ final class TrafficParser {
     List<Double> confidences =
         hasReads ? fields.getNumbers("confidence", defaultConfidences, 0, 1) : defaultConfidences;
     boolean isQuorum = hasReads && fields.getBoolean("quorum", false);
+    int fallbackMillis =
+        hasReads && fields.hasField("fallback_ms")
+            ? fields.getInteger("fallback_ms", 0, 0, Limits.MAX_DEADLINE_MILLIS)
+            : RequestOptions.NO_FALLBACK;
     boolean needsOptions =
         isBulk
             || kind == Traffic.Kind.SESSIONS
             || kind == Traffic.Kind.EXPIRY
             || isQuorum
+            || fallbackMillis != RequestOptions.NO_FALLBACK
             || (hasReads && !confidences.equals(PLAIN_CONFIDENCES));
     return new Traffic(
         kind,
@@ -81,6 +87,7 @@ final class TrafficParser {
         kind == Traffic.Kind.IMPORT ? List.of(0) : fields.getWordIndexes("write_regions", regions),
         confidences,
         isQuorum,
+        fallbackMillis,
         isStandard ? fields.getInteger("page_size", 20, 1, Limits.MAX_KEYS_PER_COMMAND) : 1,
         isBulk || isCheckout ? 0 : fields.getNumber("delete_percent", 0, 0, 100) / 100,
         isStandard ? 0 : parseFirstKeyIndex(fields, kind, keyCount),
@@ -94,7 +101,7 @@ final class TrafficParser {
     if (needsOptions && client != ClientMode.JAVA) {
       throw fields.createError(
           "client",
-          "must be java: plain commands have no confidence, quorum, session or bulk option");
+          "must be java: plain commands have no confidence, quorum, fallback, session or bulk option");
     }
     return client;
   }

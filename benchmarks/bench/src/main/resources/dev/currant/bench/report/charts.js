@@ -37,6 +37,7 @@ class RunCharts {
       this.periods.map(period => period.isBackground ? {...period, color: '#b8bfcc'} : period));
     this.drawStaleReads();
     this.drawGaps();
+    drawConfidence(getElement('confidence'), this.measurements.history.calibration);
     drawCalibration(getElement('calibration'), this.measurements.history.calibration);
     getElement('path-keys').append(...[...PATHS].reverse().map(({name, color}) => {
       const key = createElement('span', 'key', name);
@@ -149,6 +150,34 @@ class RunCharts {
   centerTimes(series) {
     return series.time_seconds.map(seconds => seconds + this.series.interval_seconds / 2);
   }
+}
+
+function drawConfidence(element, buckets) {
+  if (buckets.length === 0) {
+    showEmptyChart(element, 'No read of this run took the path estimate or fallback.');
+    return;
+  }
+  const axis = {min: 0, max: 1, interval: 0.1, nameLocation: 'middle'};
+  const totalCount = buckets.reduce((sum, bucket) => sum + bucket.read_count, 0);
+  drawChart(element, {
+    grid: {left: 66, right: 20, top: 40, bottom: 46},
+    legend: {right: 0, top: 4},
+    xAxis: createAxis({...axis, name: 'mean stated confidence', nameGap: 28}),
+    yAxis: createAxis({...axis, name: 'observed share of current answers', nameGap: 50}),
+    series: [
+      {
+        type: 'line', name: 'observed = stated', color: COLORS.fault, symbol: 'none',
+        lineStyle: {type: 'dashed', width: 1}, data: [[0, 0], [1, 1]],
+      },
+      {
+        type: 'scatter', name: 'observed; the area shows the share of reads', color: REGION_COLORS[0],
+        data: buckets.map(bucket => ({
+          value: [1 - bucket.mean_stated_risk, 1 - bucket.stale_count / bucket.read_count],
+          symbolSize: Math.max(5, 36 * Math.sqrt(bucket.read_count / totalCount)),
+        })),
+      },
+    ],
+  });
 }
 
 /** Plots decimal logarithms. A share of 0 is drawn on the lower edge. */

@@ -56,6 +56,7 @@ class HtmlReportTest {
     assertThat(document.select(".chart")).hasSize(10);
     assertThat(listEmptyCharts(document)).isEmpty();
     assertThat(document.select("#read-latency " + DATA_LINE)).hasSize(3);
+    assertThat(document.select("#confidence " + DATA_LINE)).as("diagonal").hasSize(1);
     assertThat(document.select("#calibration " + DATA_LINE)).as("diagonal, intervals").hasSize(3);
     assertThat(document.select("#gaps path[fill=#c62828]")).as("fault mark").hasSize(1);
     assertThat(document.select("#gaps path[fill=#f0b000]")).as("phase mark").hasSize(1);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class LimitCheckerTest {
   private final List<RequestRow> rows = new ArrayList<>();
   private final List<FaultPeriod.Summary> faults = new ArrayList<>();
+  private String traffic = "kind: standard";
   private String cluster = "{}";
 
   @Test
@@ -58,6 +59,19 @@ class LimitCheckerTest {
     assertThat(findMissedLimits("")).containsExactly("error_percent", "min_fault_success_percent");
   }
 
+  /** Bug 509. */
+  @Test
+  void readsThatNeedNoQuorumMustSucceedInAnIsolatedRegion() {
+    addReads(Condition.NO_QUORUM, RequestGroup.WHOLE_RUN, 11, 2);
+    traffic = "kind: standard, confidence: 0";
+    assertThat(findMissedLimits("")).containsExactly("min_isolated_success_percent");
+    traffic = "kind: standard, fallback_ms: 5";
+    assertThat(findMissedLimits(""))
+        .containsExactly("min_isolated_success_percent", "isolated_read_p99_ms");
+    traffic = "kind: sessions, name: standard, fallback_ms: 5";
+    assertThat(findMissedLimits("")).isEmpty();
+  }
+
   @Test
   void warmUpCountsForErrorsButNotForLatency() {
     addReads(Condition.NO_FAULT, RequestGroup.WHOLE_RUN, 1, 0);
@@ -90,7 +104,9 @@ class LimitCheckerTest {
   private List<String> findMissedLimits(String limits) {
     Scenario scenario =
         ScenarioParser.parseScenario(
-            "traffic: [{kind: standard, reads_per_s: 1}]\nlimits: {"
+            "traffic: [{"
+                + traffic
+                + ", reads_per_s: 1}]\nlimits: {"
                 + limits
                 + "}\ncluster: "
                 + cluster,
