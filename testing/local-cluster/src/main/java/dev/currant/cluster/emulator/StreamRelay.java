@@ -76,10 +76,14 @@ final class StreamRelay {
   }
 
   private void sendSyn() {
-    if (!client.isOpen() || getNowNanos() > handshakeDeadlineNanos) {
+    boolean isCut = path.link().isCut() || path.reverseLink().isCut();
+    // A real connect call would still block, so a client that has closed has given it up.
+    if (!client.isOpen()
+        || (isCut && client.isInputShutdown())
+        || getNowNanos() > handshakeDeadlineNanos) {
       resetConnection(client);
       server.close();
-    } else if (path.link().isCut() || path.reverseLink().isCut()) {
+    } else if (isCut) {
       scheduleTask(this::sendSyn, CUT_POLL_NANOS);
     } else if (sampleLoss(path.link()) || sampleLoss(path.reverseLink())) {
       scheduleTask(this::sendSyn, SYN_RETRY_NANOS);

@@ -136,6 +136,17 @@ class LinkEmulatorTest {
   }
 
   @Test
+  void connectionThatIsClosedDuringACutNeverReachesItsTarget() throws IOException {
+    emulator.changeLink(new DirectedLink("a", "b", RTT_40_MS.withCut(true)));
+    try (Socket client = connectClient()) {
+      client.getOutputStream().write(7);
+      client.shutdownOutput();
+
+      assertThatThrownBy(client.getInputStream()::read).hasMessageContaining("reset");
+    }
+  }
+
+  @Test
   void relaysDatagramsUpToTheMtu() throws IOException {
     try (DatagramSocket sender = new DatagramSocket(0, LOOPBACK);
         DatagramSocket receiver = new DatagramSocket(target.getLocalPort(), LOOPBACK)) {
