@@ -16,3 +16,28 @@ In the first version, a read that a read replica referred to its voter waited tw
 ## Routing
 
 A node that is cut off or catching up reports `DEGRADED`, and senders then prefer another region. A read whose `FALLBACK` is shorter than the round trip to that region stays at a degraded local copy instead.
+
+## The end of the cut
+
+At the restore, the client sends its default reads to another region, since the local copies are degraded until they have caught up. Those return new versions, and the same session's `FALLBACK` reads then had to wait for them locally: a p99 of 98 to 237 ms for the 2.5 s of a small catch-up. A client without a version tracker was worse off, with a median of 310 ms, since the first remote token entered its session.
+
+| Option | Result |
+|---|---|
+| Keep default reads local, where a quorum read repairs the row first | Also fixes exported tokens, but a node makes only 15,000 quorum reads a second, so most default reads would fail for the whole catch-up. Rejected on paper. |
+| **Keep the remote rows in the client, and return them in place of an older fallback** | Chosen (`RemoteAnswers`). A newer version is stale in no more cases, so the local confidence holds. The client does not know such a row's deadline, so it can return it after that; at confidence 0 that is a stale answer, which is allowed. |
+
+The first `FALLBACK` read now also starts the tracker.
+
+The link emulator made the restore look far worse than a network does. It kept every connection attempt that a client had given up during the cut, and delivered them all at once, each with a TLS handshake. It now drops them.
+
+## A restart during the cut
+
+A restarted voter cannot recover without a peer. Answering from its disk is safe only if the disk has every row that the voter has returned, since a voter does not check its own region's entry of a token. A row is visible before its commit is flushed, so a crash can lose one.
+
+| Option | Result |
+|---|---|
+| Check every entry against the stored `visibleThrough` | Safe on any disk, but it refuses every session that was active in the last 70 ms before the cut, and the voter's own new tokens. |
+| Accept an own entry up to the last batch's clock | Unsafe after a second restart, whose batches have higher clocks than the lost row's token. |
+| **A mark that says: nothing has changed since the last flush** | Chosen. It is set after 0.5 s without any voter, and removed by one store to mapped memory before anything changes. It shares the lifetime of the proof of completeness. |
+
+The mark is a second file, because 0.2.0 resets a marker of another size, and it needs feature level 2, because 0.2.0 would not remove it. The restarted voter's shard time lags by its downtime, so it judges deadlines by its wall clock too.

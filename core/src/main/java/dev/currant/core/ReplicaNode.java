@@ -228,6 +228,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public boolean answersBeforeServing() {
+    return parts.gate.answersBeforeServing();
+  }
+
+  @Override
   public boolean isResuming() {
     return parts.pauseRecovery.isResuming();
   }

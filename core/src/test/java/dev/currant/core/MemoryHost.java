@@ -216,6 +216,9 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   }
 
   @Override
+  public void setIsolationClock(long clock) {}
+
+  @Override
   public void withdrawCompletenessProof() {
     isProofWithdrawn = true;
   }

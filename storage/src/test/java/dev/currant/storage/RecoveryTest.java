@@ -121,6 +121,24 @@ class RecoveryTest extends SingleNodeFixture {
   }
 
   @Test
+  void isolationClockLastsAsLongAsTheProofOfCompleteness() throws IOException {
+    node.openStorage();
+    node.saveEntries(List.of());
+    node.storage.getLog().setIsolationClock(7);
+    node.restartStorage();
+    assertThat(getState().isolationClock()).isEqualTo(7);
+
+    node.close();
+    invertByte(findMarker(), 0);
+    node.openStorage();
+    node.saveEntries(List.of());
+    node.restartStorage();
+
+    assertThat(getState().diskComplete()).isTrue();
+    assertThat(getState().isolationClock()).isZero();
+  }
+
+  @Test
   void markerOfAnotherBootProvesNothing() throws IOException {
     node.openStorage();
     long lastClock = node.saveEntries(List.of());

@@ -131,6 +131,12 @@ public interface Replica {
   long getSessionClock();
 
   /**
+   * Returns whether the replica does not serve, but answers the reads of keys that accept an
+   * unproven row, since it has restarted during a cut with all of its rows. Thread-safe.
+   */
+  boolean answersBeforeServing();
+
+  /**
    * Returns the clock of a durable log batch by which every entry that is visible now is logged as
    * committed. Callers share the future, which a stopped replica never completes. Thread-safe.
    */

@@ -128,7 +128,12 @@ public final class RequestOptions {
 
   /** Returns whether the read can succeed in an isolated region. */
   public boolean acceptsUnprovenRow() {
-    return hasFallback() || (confidence == 0 && !quorum);
+    return hasFallback() || isUngated();
+  }
+
+  /** Returns whether the read takes the local row at any gap. */
+  public boolean isUngated() {
+    return confidence == 0 && !quorum;
   }
 
   /** Sets {@code target} to the options with which this read falls back, and returns it. */

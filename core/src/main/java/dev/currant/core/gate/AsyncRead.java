@@ -195,7 +195,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     beginWait(awaitsPurgeBound ? WaitReason.PURGE_BOUND : check.findWaitReason(options));
     if (check.needsVoterForSession(options)) {
       referToVoter();
-    } else if (failsFast() && isUngated() && !check.isSessionCovered(options, check.snapshot)) {
+    } else if (failsFast()
+        && options.isUngated()
+        && !check.isSessionCovered(options, check.snapshot)) {
       failLater("the node is cut off, and has not reached the session's token");
     } else if (failsFast() && context.counters.getWaitingCount() >= MAX_WAITING_READS_IN_CUT) {
       failLater("the node is cut off, and cannot reach the confidence");
@@ -216,10 +218,6 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private boolean failsFast() {
     return context.shared.gate.reachability.isCutOff()
         && options.timeoutNanos <= RequestOptions.DEFAULT_TIMEOUT_NANOS;
-  }
-
-  private boolean isUngated() {
-    return options.confidence == 0 && !options.quorum;
   }
 
   private void failLater(String message) {
@@ -310,7 +308,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
           () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
       return;
     }
-    if (failsFast() && isUngated()) {
+    if (failsFast() && options.isUngated()) {
       failLater("the node is cut off, and cannot confirm the key's expiry");
       return;
     }

@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -47,7 +48,11 @@ final class ExpiryClock {
   /** Call it before a snapshot with the peers' latest watermarks is published. */
   void updateBounds(long nowNanos) {
     long localOffset = local.clock.getShardOffsetNanos();
-    long highestOffset = localOffset;
+    // Without its peers, a restarted voter's shard time lags by the time that it was down.
+    long highestOffset =
+        local.startedIsolated && local.getState() == ReplicaState.RECOVERING
+            ? Math.max(localOffset, local.clock.getWallOffsetNanos())
+            : localOffset;
     int knownCount = 0;
     if (!local.config.isReadReplica()) {
       lowestOffsets[knownCount++] = localOffset;

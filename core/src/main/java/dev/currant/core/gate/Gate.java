@@ -85,6 +85,11 @@ public final class Gate {
     return peers.getQuorumValue(Gate::getTrustedEchoNanos, DISTANT_FUTURE);
   }
 
+  /** Thread-safe. */
+  public boolean answersBeforeServing() {
+    return reachability.answersBeforeServing();
+  }
+
   GateSnapshot getSnapshot() {
     return snapshot;
   }

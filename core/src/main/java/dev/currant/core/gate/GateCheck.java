@@ -209,6 +209,7 @@ final class GateCheck {
   boolean needsVoterForRow(Row row, RequestOptions options) {
     return isReadReplica
         && isUnproven()
+        && gate.reachability.isCutSuspected()
         && gate.reachability.isRegionVoterReachable()
         && !(options.senderPrefersVoter && gate.reachability.isCutOff())
         && (commitClocks.findCommitClock(row) > snapshot.streamClock() || row.isDeadlineFinal());

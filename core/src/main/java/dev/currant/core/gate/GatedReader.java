@@ -82,7 +82,7 @@ final class GatedReader implements ReplicaReader {
     hasTokenlessReads |= options.tokenless;
     sampler.observeRead(keyBuffer, keyOffset, keyLength);
     boolean isRead =
-        serving
+        canAnswer(options)
             && lazy
             && check.mayAnswer()
             && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
@@ -94,6 +94,11 @@ final class GatedReader implements ReplicaReader {
         && (result.row.hasDeadline()
             ? tryAcceptExpiringRow(options, result)
             : context.scorer.tryAccept(result, check));
+  }
+
+  private boolean canAnswer(RequestOptions options) {
+    return serving
+        || (options.isUngated() && context.shared.gate.reachability.answersBeforeServing());
   }
 
   /** The result is valid until the next call. */
@@ -187,7 +192,7 @@ final class GatedReader implements ReplicaReader {
       local.recentVersions.recordTokenlessRead(batchNanos);
     }
     AsyncRead read = new AsyncRead(context, key, options, checkGate(key, slot, options), callback);
-    if (!serving) {
+    if (!canAnswer(options)) {
       context.executor.execute(() -> read.onFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE));
     } else if (!local.slots.canRead(slot)) {
       context.executor.execute(read::refuseSlot);

@@ -1,5 +1,7 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
@@ -16,7 +18,9 @@ final class Reachability {
   private final LocalReplica local;
   private final PeerSet peers;
   private long isolationStartNanos = Times.DISTANT_FUTURE;
+  private volatile boolean cutSuspected;
   private volatile boolean cutOff;
+  private volatile boolean wasCutOff;
   private volatile boolean regionVoterReachable;
   private volatile long roundTripNanos;
 
@@ -29,6 +33,13 @@ final class Reachability {
     isolationStartNanos =
         peers.isIsolated(nowNanos) ? Math.min(isolationStartNanos, nowNanos) : Times.DISTANT_FUTURE;
     cutOff = nowNanos - isolationStartNanos > OUTAGE_NANOS;
+    if (cutOff) {
+      wasCutOff = true;
+    }
+    cutSuspected =
+        local.config.isReadReplica()
+            && peers.countPeers(peer -> !peer.isSuspectedVoter(nowNanos))
+                < local.config.getRequiredPeerCount();
     roundTripNanos = peers.getQuorumRoundTripNanos();
     regionVoterReachable =
         local.config.isReadReplica()
@@ -38,9 +49,22 @@ final class Reachability {
                 .isReachableVoter(nowNanos);
   }
 
+  /** Returns whether this is a read replica that has heard too few voters for about 50 ms. */
+  boolean isCutSuspected() {
+    return cutSuspected;
+  }
+
   /** Returns whether too few voters have been reachable for about a second. */
   boolean isCutOff() {
     return cutOff;
+  }
+
+  /** See {@link Replica#answersBeforeServing}. */
+  boolean answersBeforeServing() {
+    ReplicaState state = local.getState();
+    return local.startedIsolated
+        && wasCutOff
+        && (state == ReplicaState.RECOVERING || state == ReplicaState.VOTING);
   }
 
   /** Returns whether this is a read replica that hears the voter of its region. */
@@ -53,6 +77,7 @@ final class Reachability {
    * round trip.
    */
   boolean skipsFallbackWait(RequestOptions options, long gapNanos) {
-    return gapNanos > OUTAGE_NANOS && options.fallbackNanos <= roundTripNanos;
+    return (gapNanos > OUTAGE_NANOS && options.fallbackNanos <= roundTripNanos)
+        || answersBeforeServing();
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.core.peer;
 
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotView;
+import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import java.util.Arrays;
@@ -50,12 +51,42 @@ public final class CommitClocks implements SlotCopies.ImportListener {
   private boolean isImporting;
   private long lastCheckpointNanos = Times.DISTANT_PAST;
 
-  CommitClocks(LocalReplica local) {
+  /** Whether the disk has a {@link RecoveredState#isolationClock}. */
+  private volatile boolean diskMarked;
+
+  CommitClocks(LocalReplica local, long isolationClock) {
     this.local = local;
+    this.diskMarked = isolationClock != 0;
+    if (diskMarked) {
+      addCheckpoint(isolationClock);
+    }
+  }
+
+  public boolean isDiskMarked() {
+    return diskMarked;
+  }
+
+  /** Stores {@code commitClock} if it still covers every row. All of them must be durable. */
+  public synchronized void markDisk(long commitClock) {
+    if (findLatestCommitClock() == commitClock) {
+      diskMarked = true;
+      local.environment.log().setIsolationClock(commitClock);
+    }
+  }
+
+  /** Call this before any row, purge bound or slot can change. */
+  public void unmarkDisk() {
+    if (diskMarked) {
+      synchronized (this) {
+        local.environment.log().setIsolationClock(0);
+        diskMarked = false;
+      }
+    }
   }
 
   /** Call this before the row is visible, since readers check it after they read a row. */
   public void recordInstallation(long version) {
+    unmarkDisk();
     Checkpoint[] current = checkpoints;
     for (int index = current.length - 1;
         index >= 0 && version < current[index].lowestLaterVersion;
@@ -69,7 +100,7 @@ public final class CommitClocks implements SlotCopies.ImportListener {
     if (nowNanos - lastCheckpointNanos >= CHECKPOINT_INTERVAL_NANOS
         && findLatestCommitClock() == CURRENT_CLOCK) {
       lastCheckpointNanos = nowNanos;
-      addCheckpoint();
+      addCheckpoint(local.getSessionClock());
     }
   }
 
@@ -85,6 +116,7 @@ public final class CommitClocks implements SlotCopies.ImportListener {
 
   @Override
   public synchronized void beginImport(BitSet slots) {
+    unmarkDisk();
     isImporting = true;
     checkpoints = NO_CHECKPOINTS;
   }
@@ -94,13 +126,12 @@ public final class CommitClocks implements SlotCopies.ImportListener {
     isImporting = false;
   }
 
-  private synchronized void addCheckpoint() {
+  private synchronized void addCheckpoint(long clock) {
     if (!isImporting) {
       int firstIndex = Math.max(0, checkpoints.length + 1 - MAX_CHECKPOINT_COUNT);
       Checkpoint[] extended = Arrays.copyOfRange(checkpoints, firstIndex, checkpoints.length + 1);
       extended[extended.length - 1] =
-          new Checkpoint(
-              local.getSessionClock(), local.slots.getView(), local.purgeBound.getCommittedBound());
+          new Checkpoint(clock, local.slots.getView(), local.purgeBound.getCommittedBound());
       checkpoints = extended;
     }
   }

@@ -37,6 +37,10 @@ public final class LocalReplica {
   public final RecentInstalls recentInstalls;
   public final RecentVersions recentVersions;
   public final CommitClocks commitClocks;
+
+  /** Whether the disk had every row that an earlier incarnation can have returned. */
+  public final boolean startedIsolated;
+
   public final TimerQueue timers = new TimerQueue();
 
   /** No watermark of an earlier incarnation is above this clock, unless the disk is old. */
@@ -85,7 +89,8 @@ public final class LocalReplica {
     moves.copies().addImportListener(recentInstalls);
     this.recentVersions = new RecentVersions(config, environment.rowStore(), recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
-    this.commitClocks = new CommitClocks(this);
+    this.commitClocks = new CommitClocks(this, recovered.isolationClock());
+    this.startedIsolated = recovered.isolationClock() != 0;
     moves.copies().addImportListener(commitClocks);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.hadShardData = recovered.hasShardData();
@@ -104,6 +109,7 @@ public final class LocalReplica {
 
   /** Merges a clock that a voter has reached. Thread-safe. */
   public void observeVoterClock(long voterClock) {
+    commitClocks.unmarkDisk();
     clock.observeClock(voterClock);
     highestVoterClock.accumulateAndGet(voterClock, Math::max);
   }

@@ -34,6 +34,7 @@ public final class Recovery {
   private final GenerationFilter generations;
   private final RecoveryQuorum quorum;
   private final WallClockQuorum wallClocks;
+  private final IsolationMark isolationMark;
 
   /**
    * No vote matures until {@code max_hold_ms} after the start. Earlier voting would make
@@ -60,6 +61,9 @@ public final class Recovery {
     this.diskEvidence = new DiskEvidence(local, peers);
     this.quorum = new RecoveryQuorum(local, peers, diskEvidence);
     this.wallClocks = new WallClockQuorum(local, peers);
+    this.isolationMark = new IsolationMark(local, peers, commit);
+    // The earlier incarnation served only once this clock had reached its own.
+    this.votingStartClock = local.startedIsolated ? local.getVisibleThrough() : 0;
     this.earliestVotingNanos =
         local.getNowNanos() + local.config.maxHoldNanos() - VoteHold.START_HOLD_NANOS;
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
@@ -95,6 +99,7 @@ public final class Recovery {
     while (tryTransition(nowNanos)) {
       LOGGER.debug("The recovery has entered {}", state);
     }
+    isolationMark.markDiskIfIsolated(nowNanos);
     if (!(state instanceof Serving) && nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       LOGGER.info("Not serving yet: {}", describeWait());

@@ -16,6 +16,8 @@ import java.util.List;
  * @param purgeState merged from all durable batches and {@link RowStore#discardDisk}
  * @param hasShardData whether the disk has created its shard, or has ever caught up from one with
  *     the shard's data. It may be old or damaged.
+ * @param isolationClock if not 0, the disk is complete and holds exactly the rows that the replica
+ *     can have returned, all of which this session clock covers
  */
 public record RecoveredState(
     long clock,
@@ -23,7 +25,8 @@ public record RecoveredState(
     boolean diskComplete,
     List<Entry> pendingEntries,
     PurgeState purgeState,
-    boolean hasShardData) {
+    boolean hasShardData,
+    long isolationClock) {
 
   /** Describes a disk without damage. */
   public RecoveredState(
@@ -38,7 +41,8 @@ public record RecoveredState(
         diskComplete,
         pendingEntries,
         purgeState,
-        diskComplete || visibleThrough > 0);
+        diskComplete || visibleThrough > 0,
+        /* isolationClock= */ 0);
   }
 
   /** Describes a disk that knows of no purge, and of no identity except that of an upgrade. */

@@ -11,4 +11,10 @@ public interface ReplicaLog {
 
   /** Makes the next start treat the disk as possibly old, whatever batch is still in flight. */
   void withdrawCompletenessProof();
+
+  /**
+   * Sets {@link RecoveredState#isolationClock} for the next start. Takes effect at once, without
+   * I/O, and lasts as long as the proof of completeness. Thread-safe.
+   */
+  void setIsolationClock(long clock);
 }

@@ -85,6 +85,11 @@ final class NodeCommands {
     }
     session.activity.hasFixedSlotMap = tagged && !namesCluster;
     ReplicaInstance instance = services.supervisor().getInstance();
+    if (instance != null && instance.replica().answersBeforeServing()) {
+      // It has no current shard clock, which the topology version would have to follow.
+      writer.writeStatus(HealthState.DEGRADED.name());
+      return;
+    }
     if (instance == null || !instance.isServing()) {
       writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
       return;

@@ -86,7 +86,7 @@ final class ReadCommands {
     LocalReplicaView replica =
         dispatcher.reads.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
             ? null
-            : dispatcher.shard.getServingView();
+            : dispatcher.shard.getReadView(settings.options);
     RequestOptions options = dispatcher.shard.prepareOptions(settings);
     // One failed key discards the other answers of an MGET, and a forwarding node reads again if
     // MAXVALUE omits the value. A delayed command may have been sent before the newest stale read.

@@ -2,6 +2,7 @@ package dev.currant.server.membership;
 
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.FeatureLevel;
+import dev.currant.protocol.HealthReply;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -199,7 +200,8 @@ public final class TopologySync {
       }
       TopologyExchange.exchangeFeatureLevel(
           socket, config.getTopology().clusterId(), target.id(), featureLevel);
-      return health.startsWith("+");
+      return health.startsWith("+")
+          && HealthReply.parseText(health.substring(1)).shardClock().isPresent();
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);
       return false;

@@ -49,6 +49,7 @@ public final class LocalShard {
   private @Nullable LocalReplicaView view;
   private long incarnationCount;
   private boolean serving;
+  private boolean answersBeforeServing;
   private boolean laggingReadReplica;
 
   LocalShard(
@@ -82,17 +83,17 @@ public final class LocalShard {
    * first, because the storage of an earlier task's replica may have been closed.
    */
   public void beginPipeline() {
-    LocalReplicaView servingView = refreshView();
-    if (servingView != null) {
-      servingView.reader().beginPipeline();
+    LocalReplicaView answeringView = refreshView();
+    if (answeringView != null) {
+      answeringView.reader().beginPipeline();
     }
   }
 
   /** See {@link dev.currant.core.api.ReplicaReader#beginPipeline(long)}. */
   void beginPipeline(long nowNanos) {
-    LocalReplicaView servingView = refreshView();
-    if (servingView != null) {
-      servingView.reader().beginPipeline(nowNanos);
+    LocalReplicaView answeringView = refreshView();
+    if (answeringView != null) {
+      answeringView.reader().beginPipeline(nowNanos);
     }
   }
 
@@ -115,11 +116,13 @@ public final class LocalShard {
               instance.replica().getSlotAccess());
     }
     serving = view != null && view.instance().isServing();
+    answersBeforeServing =
+        !serving && view != null && view.instance().replica().answersBeforeServing();
     laggingReadReplica =
         isReadReplica
             && view != null
             && (view.instance().replica().isIsolated() || view.instance().replica().isResuming());
-    return getServingView();
+    return serving || answersBeforeServing ? view : null;
   }
 
   /**
@@ -154,6 +157,11 @@ public final class LocalShard {
   /** Returns the local replica if it was serving at {@link #beginPipeline}. */
   public @Nullable LocalReplicaView getServingView() {
     return serving ? view : null;
+  }
+
+  /** As {@link #getServingView}, for a read of keys with {@code options}. */
+  public @Nullable LocalReplicaView getReadView(RequestOptions options) {
+    return serving || (answersBeforeServing && options.acceptsUnprovenRow()) ? view : null;
   }
 
   /**

@@ -107,7 +107,7 @@ public final class ReadRouter {
     }
     // A local read replaces the reason when it ends.
     read.request.beginWait(read, WaitReason.FORWARDING, nowNanos);
-    LocalReplicaView replica = shard.getServingView();
+    LocalReplicaView replica = shard.getReadView(settings.options);
     if (replica == null || !replica.slots().canRead(read.slot) || defersToVoter(settings)) {
       forwardRead(read, null);
     } else {

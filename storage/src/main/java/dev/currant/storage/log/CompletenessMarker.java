@@ -38,6 +38,10 @@ public final class CompletenessMarker implements AutoCloseable {
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
+
+  /** A second file of the same layout, since earlier releases reset a marker of another size. */
+  private final MemorySegment isolationMemory;
+
   private boolean writable = true;
 
   /**
@@ -54,9 +58,12 @@ public final class CompletenessMarker implements AutoCloseable {
     String name = clusterId.length() + ":" + clusterId + ":" + nodeId;
     Path path = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".marker");
     MemorySegment mapped;
+    MemorySegment isolationMapped;
     try {
       createPrivateDirectory(directory);
-      mapped = mapFile(path, arena, readBootHash(procDirectory));
+      long bootHash = readBootHash(procDirectory);
+      mapped = mapFile(path, arena, bootHash);
+      isolationMapped = mapFile(Path.of(path + ".isolation"), arena, bootHash);
     } catch (IOException | UnsupportedOperationException error) {
       if (Files.isDirectory(directory) && !Files.notExists(path, NOFOLLOW_LINKS)) {
         deleteOutdatedMarker(path);
@@ -66,7 +73,9 @@ public final class CompletenessMarker implements AutoCloseable {
           directory,
           error.toString());
       mapped = arena.allocate(FILE_BYTES, Long.BYTES);
+      isolationMapped = arena.allocate(FILE_BYTES, Long.BYTES);
     }
+    isolationMemory = isolationMapped;
     memory = mapped;
   }
 
@@ -85,6 +94,17 @@ public final class CompletenessMarker implements AutoCloseable {
     if (writable) {
       memory.set(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET, Math.max(clock, getHighestClock()));
       memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, clock);
+    }
+  }
+
+  /** See {@link dev.currant.core.spi.RecoveredState#isolationClock}. */
+  synchronized long getIsolationClock() {
+    return isolationMemory.get(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET);
+  }
+
+  synchronized void setIsolationClock(long clock) {
+    if (writable) {
+      isolationMemory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, clock);
     }
   }
 

@@ -203,9 +203,18 @@ public final class LogRecovery {
     if (needsCheckpoint) {
       database.flushMemtables();
     }
+    if (!diskComplete) {
+      marker.setIsolationClock(0);
+    }
     return new RecoveredLog(
         new RecoveredState(
-            clock, visibleThrough, diskComplete, pendingEntries, purgeState, hasShardData),
+            clock,
+            visibleThrough,
+            diskComplete,
+            pendingEntries,
+            purgeState,
+            hasShardData,
+            marker.getIsolationClock()),
         scan,
         generations,
         scan.getLastClock() < marker.getHighestClock());

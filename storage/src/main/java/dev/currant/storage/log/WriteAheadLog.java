@@ -103,6 +103,11 @@ public final class WriteAheadLog implements ReplicaLog {
   }
 
   @Override
+  public void setIsolationClock(long clock) {
+    marker.setIsolationClock(clock);
+  }
+
+  @Override
   public void appendBatch(LogBatch batch, Runnable onDurable) {
     if (!submission.compareAndSet(null, new Submission(batch, onDurable))) {
       throw new IllegalStateException("batch " + batch.clock() + " overlaps a batch in flight");

@@ -192,7 +192,12 @@ public final class MultiGetRequest extends Request {
         refusal = refusal == null ? error : refusal;
       } else if (items[index] instanceof ReadResult answer
           && !reachesMinimumVersion(index, answer)) {
-        refusal = OLDER_VERSION_ERROR;
+        ReadResult newer = findNewerAnswer(index, batch.keys[keyIndexes[index]], answer);
+        if (newer == null) {
+          refusal = OLDER_VERSION_ERROR;
+        } else {
+          batch.outcomes[keyIndexes[index]] = newer;
+        }
       } else {
         if (items[index] instanceof ReadResult answer) {
           recordAnswer(batch.keys[keyIndexes[index]], answer, precedingRequest);

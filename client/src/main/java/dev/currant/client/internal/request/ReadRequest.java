@@ -71,7 +71,12 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
     reader.expectArray(5);
     ReadResult answer = readAnswer(reader);
     if (!reachesMinimumVersion(0, answer)) {
-      return OLDER_VERSION_ERROR;
+      ReadResult newer = findNewerAnswer(0, key, answer);
+      if (newer == null) {
+        return OLDER_VERSION_ERROR;
+      }
+      result = newer;
+      return null;
     }
     recordAnswer(key, answer, readTrackedToken(reader));
     result = answer;

@@ -12,6 +12,7 @@ import dev.currant.client.internal.session.ShardToken;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
@@ -94,6 +95,7 @@ public abstract class Request extends RoutedRequest<Request> {
   public int replyingBit;
 
   public int replyingRegionIndex;
+  public boolean isReplyLocal;
 
   public @Nullable CurrantException lastError;
 
@@ -225,6 +227,21 @@ public abstract class Request extends RoutedRequest<Request> {
         || (currentTokenMask & replyingBit) != 0;
   }
 
+  /** Returns a replacement for an answer that misses its minimum version, or null. */
+  final @Nullable ReadResult findNewerAnswer(int index, byte[] key, ReadResult answer) {
+    if (minimumVersions == null
+        || answer.getPath() != ReadPath.FALLBACK
+        || options.fetchesWriteVersion()) {
+      return null;
+    }
+    ReadResult newer =
+        getShard().remoteAnswers.findNewerAnswer(key, minimumVersions[index], answer);
+    if (newer != null) {
+      getShardToken().recordCacheHit();
+    }
+    return newer;
+  }
+
   @Override
   public final void handleTimer(long nowNanos) {
     owner.handleRequestTimer(this, nowNanos);
@@ -253,8 +270,9 @@ public abstract class Request extends RoutedRequest<Request> {
   final ReadResult readAnswer(RespReader reader) throws ProtocolException {
     ReadResult answer = decodeAnswer(reader);
     VersionTracker tracker = getShard().tracker;
-    if (tracker != null && replyingRegionIndex == getShard().localRegionIndex) {
+    if (tracker != null && isReplyLocal) {
       tracker.recordLocalPath(answer.getPath());
+      getShard().remoteAnswers.recordLocalPath(answer.getPath());
     }
     return answer;
   }
@@ -296,6 +314,9 @@ public abstract class Request extends RoutedRequest<Request> {
   final void recordAnswer(byte[] key, ReadResult answer, @Nullable LeaseRequest precedingRequest) {
     VersionTracker tracker = getShard().tracker;
     if (tracker != null) {
+      if (!isReplyLocal) {
+        getShard().remoteAnswers.recordRemoteAnswer(key, answer);
+      }
       KeyAttributes attributes =
           attributesByAnswer == null
               ? KeyAttributes.NONE

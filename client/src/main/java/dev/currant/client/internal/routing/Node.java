@@ -298,7 +298,8 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       NearCache cache = context.nearCache;
       connection =
           new Connection(
-              new Connection.Endpoint(getAddress().socketAddress(), getClockIndex(), attemptBit),
+              new Connection.Endpoint(
+                  getAddress().socketAddress(), getClockIndex(), isLocal(), attemptBit),
               this,
               loop,
               context.settings,

@@ -238,6 +238,10 @@ public final class ShardDispatcher
             ? new LaneKey(write.session, KeyHash.hashKey(write.key))
             : null);
 
+    if (request.countFallbackArguments() > 0) {
+      // Otherwise the first reply of another region would put its fresh clock into the session.
+      startTrackingVersions();
+    }
     VersionTracker currentTracker = shard.tracker;
     if (currentTracker != null) {
       request.captureMinimumVersions(currentTracker);

@@ -1,5 +1,6 @@
 package dev.currant.client.internal.session;
 
+import dev.currant.client.internal.cache.RemoteAnswers;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.topology.Topology;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardState {
   public final int shardIndex;
-  public final int localRegionIndex;
   public final ClientClock clock;
   public final @Nullable Executor callbackExecutor;
 
@@ -22,17 +22,17 @@ public final class ShardState {
   public final int voterMask;
 
   public final WriteFence writeFence = new WriteFence();
+  public final RemoteAnswers remoteAnswers = new RemoteAnswers();
 
   /** Holds the token of the reply that is being decoded. */
   public final SessionToken replyToken;
 
-  /** Null without a near cache, until the shard has a read replica in the client's region. */
+  /** Null without a near cache, until reads may alternate between copies or have a fallback. */
   public volatile @Nullable VersionTracker tracker;
 
   public ShardState(
       int shardIndex, Topology topology, ClientClock clock, @Nullable Executor callbackExecutor) {
     this.shardIndex = shardIndex;
-    this.localRegionIndex = topology.regions.indexOf(topology.localRegion);
     this.clock = clock;
     this.callbackExecutor = callbackExecutor;
     this.voterMask = (1 << topology.regions.size()) - 1;

@@ -48,6 +48,7 @@ public final class Disk {
   private @Nullable MoveState latestMoveState;
   private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
+  private long isolationClock;
   private boolean hasShardData;
   private int featureLevel = FeatureLevel.RELEASE_0_2;
 
@@ -145,12 +146,23 @@ public final class Disk {
   /** Removes the proof that the disk is current, as a reboot does. */
   public void discardCompletenessProof() {
     provenComplete = false;
+    isolationClock = 0;
+  }
+
+  void setIsolationClock(long clock) {
+    isolationClock = clock;
   }
 
   public RecoveredState recoverState() {
     List<Entry> entries = pendingEntries.values().stream().map(LoggedEntry::entry).toList();
     return new RecoveredState(
-        lastBatch.clock(), getVisibleThrough(), provenComplete, entries, purgeState, hasShardData);
+        lastBatch.clock(),
+        getVisibleThrough(),
+        provenComplete,
+        entries,
+        purgeState,
+        hasShardData,
+        provenComplete ? isolationClock : 0);
   }
 
   /** Returns the committed entries of the batches whose clock exceeds {@code sinceClock}. */

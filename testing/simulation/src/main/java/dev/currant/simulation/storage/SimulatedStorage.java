@@ -134,6 +134,13 @@ public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
   }
 
   @Override
+  public void setIsolationClock(long clock) {
+    if (!scheduler.isKilled()) {
+      disk.setIsolationClock(clock);
+    }
+  }
+
+  @Override
   public void withdrawCompletenessProof() {
     isProofWithdrawn = true;
     disk.discardCompletenessProof();

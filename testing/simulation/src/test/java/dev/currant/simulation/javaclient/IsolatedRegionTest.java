@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.RequestOptions;
 import dev.currant.simulation.javaclient.IsolatedRegionRun.Read;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.ServerScenario.Layout;
 import java.time.Duration;
 import java.util.List;
@@ -45,9 +47,12 @@ class IsolatedRegionTest {
 
     runAndCheck(run);
 
-    List<Read> reads = selectReads(run.reads, CUT_START_NANOS, CUT_END_NANOS);
+    List<Read> reads = selectReads(run.reads, CUT_START_NANOS, Long.MAX_VALUE);
     assertThat(reads).filteredOn(read -> !read.succeeded()).isEmpty();
-    assertThat(reads).filteredOn(read -> read.latencyNanos() > 10 * MILLISECOND).isEmpty();
+    // After the cut, an exported token can cover rows that the region has yet to fetch.
+    assertThat(selectReads(reads, CUT_START_NANOS, passesTokens ? CUT_END_NANOS : Long.MAX_VALUE))
+        .filteredOn(read -> read.latencyNanos() > 10 * MILLISECOND)
+        .isEmpty();
     assertThat(selectReads(reads, CUT_START_NANOS + SECOND, CUT_END_NANOS))
         .isNotEmpty()
         .allMatch(read -> read.outcome().equals("fallback"));
@@ -57,21 +62,36 @@ class IsolatedRegionTest {
         .anyMatch(read -> read.outcome().equals("watermark"));
   }
 
-  /** During the cut, a session that has read a new row may fail; see docs/reading-regions.md. */
   @ParameterizedTest
   @CsvSource({"5, 0", "7, 1048576"})
-  void readingRegionReadsLocallyBeforeAndAfterTheCut(long seed, long nearCacheBytes) {
+  void readingRegionReadsLocallyThroughACut(long seed, long nearCacheBytes) {
     IsolatedRegionRun run = new IsolatedRegionRun(seed, Layout.ONE_SHARD, false, FALLBACK);
     run.moveToReadingRegion();
     run.nearCacheBytes = nearCacheBytes;
 
     runAndCheck(run);
 
+    assertThat(selectReads(run.reads, CUT_START_NANOS, CUT_END_NANOS))
+        .filteredOn(read -> !read.succeeded())
+        .isEmpty();
     for (long startNanos : List.of(CUT_START_NANOS - SECOND, CUT_END_NANOS + SECOND)) {
       assertThat(selectReads(run.reads, startNanos, startNanos + SECOND - 50 * MILLISECOND))
           .allMatch(read -> read.succeeded() && read.latencyNanos() < 10 * MILLISECOND)
           .anyMatch(read -> read.outcome().equals(nearCacheBytes > 0 ? "lease" : "watermark"));
     }
+  }
+
+  @Test
+  void clientReturnsToAVoterThatRestartsDuringTheCut() {
+    IsolatedRegionRun run = new IsolatedRegionRun(6, Layout.ONE_SHARD, false, FALLBACK);
+    run.scenario.replicas.faults.add(
+        new Fault(FaultKind.CRASH, CUT_START_NANOS + 2 * SECOND, 100 * MILLISECOND, 2));
+
+    runAndCheck(run);
+
+    assertThat(selectReads(run.reads, CUT_START_NANOS + 4 * SECOND, CUT_END_NANOS))
+        .isNotEmpty()
+        .allMatch(read -> read.outcome().equals("fallback"));
   }
 
   private static void runAndCheck(IsolatedRegionRun run) {

@@ -84,7 +84,9 @@ class ExcludedSurvivorTest {
     listAskedVoters().forEach(index -> shard.killNode(index, 4000));
     shard.runFor(3000);
 
-    listAskedVoters().forEach(this::eraseDisk);
+    // Neither voter may restart with its rows while the other's disk is being erased.
+    listAskedVoters().forEach(index -> shard.restartWithDisk(index, new Disk(scenario.keyCount)));
+    listAskedVoters().forEach(this::markDiskLost);
 
     assertOnlyOldRowRemains();
   }

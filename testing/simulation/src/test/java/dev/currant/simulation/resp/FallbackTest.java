@@ -117,6 +117,52 @@ final class FallbackTest {
   }
 
   @Test
+  void voterThatRestartsDuringTheCutKeepsItsSessions() {
+    addFault(FaultKind.CRASH, 7000, 100);
+    addFault(FaultKind.CRASH, 9000, 100);
+    startServers();
+    runUntil(6000);
+    RespValue reply = sendTagged(servers.connectTo(0, FAR_VOTER), 8, "CGET", key, "FALLBACK", "5");
+
+    for (long timeMillis : new long[] {8500, 10_500}) {
+      runUntil(timeMillis);
+      RespConnection reader = servers.connectTo(0, FAR_VOTER);
+      reply =
+          sendTagged(reader, 8, "CGET", key, "FALLBACK", "5", "SESSION", getToken(reply), "LOCAL");
+      assertAnswer(reply, "old", "fallback");
+      assertThat(sendTagged(reader, 8, "CGET", key, "LOCAL").getErrorName())
+          .isEqualTo("UNAVAILABLE");
+    }
+  }
+
+  /** The last one crashes before the cut, with rows that it may have returned but not flushed. */
+  @ParameterizedTest
+  @CsvSource({"REBOOT, 7000", "EMPTY_DISK, 7000", "CRASH, 4950"})
+  void voterThatMayLackARowDoesNotAnswer(FaultKind kind, long startMillis) {
+    addFault(kind, startMillis, 100);
+    startServers();
+    runUntil(10_000);
+
+    RespValue reply =
+        sendTagged(servers.connectTo(0, FAR_VOTER), 8, "CGET", key, "FALLBACK", "5", "LOCAL");
+
+    assertThat(reply.getErrorName()).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void restartedVoterDoesNotReturnARowThatExpiredWhileItWasDown() {
+    addFault(FaultKind.CRASH, 6500, 3000);
+    startServers();
+    assertThat(sendTagged(writer, 500, "SET", key, "value", "PX", "6500")).hasToString("OK");
+    runUntil(10_500);
+
+    RespValue reply =
+        sendTagged(servers.connectTo(0, FAR_VOTER), 8, "CGET", key, "FALLBACK", "5", "LOCAL");
+
+    assertThat(reply.getText()).startsWith("DEADLINE").contains("expiry");
+  }
+
+  @Test
   void longFallbackWaitsForTheEndOfTheCut() {
     startServers();
     RespConnection reader = servers.connectTo(0, FAR_VOTER);
@@ -163,6 +209,11 @@ final class FallbackTest {
             1 << FAR_VOTER);
     replicas.faults.add(cut);
     return scenario;
+  }
+
+  private void addFault(FaultKind kind, long startMillis, long durationMillis) {
+    scenario.replicas.faults.add(
+        new Fault(kind, startMillis * MILLISECOND, durationMillis * MILLISECOND, FAR_VOTER));
   }
 
   private void startServers() {
