@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 /** {@code currant demo}. */
 @Command(
     name = "demo",
-    description = "Compare three ways to read through a flash sale and a frozen replica.")
+    description = "Compare ways to read through a flash sale, a frozen replica and a cut.")
 final class DemoCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec command;
 

@@ -15,7 +15,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
- * Runs one scenario without the hold, with it, and with near caches too, and prints the comparison.
+ * Runs one scenario without the hold, with it, and with near caches too, then cuts a region off,
+ * and prints the results.
  */
 public final class Demo {
   /** The traffic names of the scenario, which differ only in how they read. */
@@ -54,34 +55,43 @@ public final class Demo {
       A flash sale starts at 8 s, and the node in c is frozen from 18 s to 26 s. The run happens
       three times: without the hold; with it, which delays a write's acknowledgement until c can know
       of it; and with a near cache in each client too.
+
+      A fourth run cuts c off from both other regions for 20 s. Its dynamic reads must then fail,
+      while its reads with FALLBACK 5 take the local copy and state how likely that is current.
       """;
 
   private Demo() {}
 
   /**
-   * Returns whether both runs kept every promise. Latency depends on the machine and is not judged.
+   * Returns whether all runs kept every promise. Latency depends on the machine and is not judged.
    */
   public static boolean runDemo(int basePort, PrintWriter output)
       throws IOException, InterruptedException {
     int coreCount = Runtime.getRuntime().availableProcessors();
+    int scale = Math.min(coreCount, MAX_CORE_COUNT);
     Scenario withoutHold = createScenario("off", 0, basePort, coreCount);
     output.print(INTRODUCTION);
     output.printf(
         Locale.ROOT,
-        "The load suits %d cores: up to %,.0f reads/s and %,.0f writes/s. It takes about three minutes.%n",
+        "The load suits %d cores: up to %,.0f reads/s and %,.0f writes/s. It takes about five minutes.%n",
         coreCount,
         withoutHold.traffic().stream().mapToDouble(Traffic::readsPerSecond).sum(),
         withoutHold.traffic().stream().mapToDouble(Traffic::writesPerSecond).sum());
     DemoReport report =
         new DemoReport(
-            runScenario("Run 1 of 3: without the hold (ack_hold=off)", withoutHold, output),
+            runScenario("Run 1 of 4: without the hold (ack_hold=off)", withoutHold, output),
             runScenario(
-                "Run 2 of 3: with the hold (ack_hold=always)",
+                "Run 2 of 4: with the hold (ack_hold=always)",
                 createScenario("always", 0, basePort, coreCount),
                 output),
             runScenario(
-                "Run 3 of 3: with the hold and near caches",
+                "Run 3 of 4: with the hold and near caches",
                 createScenario("always", NEAR_CACHE_MEGABYTES, basePort, coreCount),
+                output),
+            runScenario(
+                "Run 4 of 4: region c is cut off",
+                CutDemo.createScenario(
+                    basePort, KEY_COUNT_PER_CORE * scale, READ_RATE_PER_CORE * scale),
                 output));
     report.printReport(output);
     return report.keepsAllPromises();

@@ -17,9 +17,13 @@ import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
-/** Prints the demo's three runs side by side, from the far region's point of view. */
-record DemoReport(Measurements withoutHold, Measurements withHold, Measurements withNearCache) {
-  private static final int FAR_REGION_INDEX = 2;
+/** Prints the demo's runs, from the far region's point of view. */
+record DemoReport(
+    Measurements withoutHold,
+    Measurements withHold,
+    Measurements withNearCache,
+    Measurements withCut) {
+  static final int FAR_REGION_INDEX = 2;
   private static final List<String> READERS =
       List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC, Demo.PLAIN);
   private static final RequestSummary NO_REQUESTS =
@@ -38,7 +42,8 @@ record DemoReport(Measurements withoutHold, Measurements withHold, Measurements 
       """;
 
   boolean keepsAllPromises() {
-    return streamRuns().allMatch(run -> run.history().findBrokenVerdicts().isEmpty());
+    return Stream.concat(streamRuns(), Stream.of(withCut))
+        .allMatch(run -> run.history().findBrokenVerdicts().isEmpty());
   }
 
   private Stream<Measurements> streamRuns() {
@@ -70,6 +75,7 @@ record DemoReport(Measurements withoutHold, Measurements withHold, Measurements 
     TextReport.printPromises(withoutHold.history(), "Promises without the hold", output);
     TextReport.printPromises(withHold.history(), "Promises with the hold", output);
     TextReport.printPromises(withNearCache.history(), "Promises with near caches", output);
+    CutDemo.printReport(withCut, output);
     if (streamRuns().anyMatch(DemoReport::isOverloaded)) {
       output.printf(
           "%nOver 1%% of some requests failed outside the freeze, so these figures show an overloaded%ncluster. Stop other work on this machine and run the demo again.%n");
@@ -175,7 +181,7 @@ record DemoReport(Measurements withoutHold, Measurements withHold, Measurements 
     return findSummary(run, Demo.WRITES, regionIndex, Condition.NO_FAULT);
   }
 
-  private static RequestSummary findSummary(
+  static RequestSummary findSummary(
       Measurements run, String trafficName, int regionIndex, Condition condition) {
     var group =
         new RequestGroup(

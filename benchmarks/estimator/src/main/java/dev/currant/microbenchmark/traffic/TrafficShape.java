@@ -104,4 +104,40 @@ public record TrafficShape(
   /** The shapes that were available while the estimator was designed. */
   public static final List<TrafficShape> DEVELOPMENT_SHAPES =
       List.of(MARKETPLACE, VOLATILE, REPRICED);
+
+  /** The shapes that were first run once the estimator was complete. */
+  public static final List<TrafficShape> HELD_BACK_SHAPES =
+      List.of(
+          new TrafficShape(
+              "long-tail",
+              0.7,
+              new BaseWrites(3e-4, 0.2, 2.0, 0.5),
+              0.4,
+              new Drift(1.0, 172_800),
+              new Bursts(0.01, 300, 7200, 0.01, 0.5, 30),
+              new Repricing(0.3, 60, List.of(600.0, 7200.0, 43_200.0), 0.3, 0.5, 0.3)),
+          new TrafficShape(
+              "flash-sales",
+              1.05,
+              new BaseWrites(1.5e-4, 0.7, 1.0, 0.2),
+              0.6,
+              new Drift(1.0, 14_400),
+              new Bursts(0.4, 20, 300, 0.3, 10, 50),
+              new Repricing(0.1, 10, List.of(3600.0, 86_400.0), 0.8, 0.1, 0.02)),
+          new TrafficShape(
+              "few-large-jobs",
+              0.9,
+              new BaseWrites(1e-4, 0.9, 0.8, 0.3),
+              0.5,
+              new Drift(0.8, 28_800),
+              new Bursts(0.03, 60, 1200, 0.05, 2, 10),
+              new Repricing(0.7, 4, List.of(1800.0, 86_400.0), 1.0, 0.02, 0.001)),
+          new TrafficShape(
+              "busy-cold-keys",
+              0.9,
+              new BaseWrites(8e-4, -0.3, 1.0, 0.1),
+              0.8,
+              new Drift(2.0, 900),
+              new Bursts(0.05, 30, 1800, 0.05, 2, 20),
+              new Repricing(0.2, 25, List.of(420.0, 5400.0), 0.6, 0.2, 0.05)));
 }
