@@ -53,7 +53,7 @@ class HtmlReportTest {
     Document document = page.document();
 
     assertThat(page.consoleMessages()).isEmpty();
-    assertThat(document.select(".chart")).hasSize(10);
+    assertThat(document.select(".chart")).hasSize(11);
     assertThat(listEmptyCharts(document)).isEmpty();
     assertThat(document.select("#read-latency " + DATA_LINE)).hasSize(3);
     assertThat(document.select("#confidence " + DATA_LINE)).as("diagonal").hasSize(1);
@@ -110,10 +110,12 @@ class HtmlReportTest {
                 new HistoryReport(List.of(), List.of(), List.of(), 0)));
 
     assertThat(page.consoleMessages()).isEmpty();
-    assertThat(listEmptyCharts(page.document())).as("all but the fault's row").hasSize(9);
+    assertThat(listEmptyCharts(page.document())).as("all but the fault's row").hasSize(10);
     assertThat(page.document().select(".chart.empty").eachText())
         .containsExactly(
-            "This run has no dynamic reads.", "No read of this run took the path estimate.");
+            "This run has no dynamic reads.",
+            "No read of this run took the path estimate or fallback.",
+            "No read of this run took the path estimate.");
   }
 
   @Test
