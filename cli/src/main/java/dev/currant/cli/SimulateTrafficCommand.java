@@ -87,6 +87,12 @@ final class SimulateTrafficCommand implements Callable<Integer> {
   private boolean tokenless;
 
   @Option(
+      names = "--confidence",
+      paramLabel = "P",
+      description = "Of the standard mix's reads (default: ${DEFAULT-VALUE}).")
+  private double confidence = 0.999;
+
+  @Option(
       names = "--seed",
       paramLabel = "S",
       description = "The seed of the first run; each further run takes the next (default: 0).")
@@ -110,6 +116,7 @@ final class SimulateTrafficCommand implements Callable<Integer> {
     OptionRanges.checkRange("--count", repeatCount, 1, 1000);
     OptionRanges.checkRange("--threads", threadCount, 1, 1024);
     OptionRanges.checkRange("--max-estimate-gap-ms", maxEstimateGapMillis, 0, 256);
+    OptionRanges.checkRange("--confidence", confidence, 0, 1);
     lossPercents.forEach(percent -> OptionRanges.checkRange("--loss-percent", percent, 0, 50));
     if (warmUpSeconds != null) {
       OptionRanges.checkRange("--warm-up-s", warmUpSeconds, 0, 3600);
@@ -169,6 +176,7 @@ final class SimulateTrafficCommand implements Callable<Integer> {
                   : TrafficSettings.getDefaultWarmUpSeconds(ackHold),
               maxEstimateGapMillis * Durations.MILLISECOND,
               tokenless,
+              confidence,
               firstSeed + runs.size()));
     }
   }

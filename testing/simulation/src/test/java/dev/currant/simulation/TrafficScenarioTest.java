@@ -39,6 +39,7 @@ class TrafficScenarioTest {
                 warmUpSeconds,
                 ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
                 /* tokenless= */ false,
+                /* confidence= */ 0.999,
                 seed));
     assertThat(result.findBrokenPromises()).as(result.formatRow()).isEmpty();
     return result;

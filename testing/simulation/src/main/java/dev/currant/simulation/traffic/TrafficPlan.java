@@ -74,6 +74,7 @@ final class TrafficPlan {
             MEASURED_SECONDS,
             StandardMix.READS_PER_SECOND,
             () -> mix.readKeys.drawKeyIndex(random));
+    standardReads.confidences = settings::confidence;
     standardWrites =
         addWrites(
             -warmUpSeconds,

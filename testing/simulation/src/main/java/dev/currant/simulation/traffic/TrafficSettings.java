@@ -7,6 +7,7 @@ import dev.currant.core.api.AckHold;
  *
  * @param warmUpSeconds how long the standard mix runs before the scenario's event
  * @param tokenless whether reads are sent as a plain {@code GET} is
+ * @param confidence of the standard mix's reads, unless the scenario sets its own
  */
 public record TrafficSettings(
     TrafficScenario scenario,
@@ -17,6 +18,7 @@ public record TrafficSettings(
     int warmUpSeconds,
     long maxEstimateGapNanos,
     boolean tokenless,
+    double confidence,
     long seed) {
 
   /** Returns a warm-up after which the calibration and the set of held keys have settled. */
