@@ -62,7 +62,7 @@ Slow reads are given for headline / metro / overseas.
 | `sale_during_freeze` | The far replica is frozen for 8 seconds, and a sale starts meanwhile | 0 | 3 | 6 | 80.05 / 78.07 / 84.11 | 79.40 / 77.92 / 83.31 |
 | `mixed_confidence` | A sale, with p drawn from 0.9, 0.99, 0.999 and 0.9999 | 0 | 0 | 10 | 0.00 / 0.00 / 0.00 | 0.00 / 0.02 / 0.00 |
 
-- Under `off`, 10,000 sudden followers a second exceed the budget, as [light speed forces](../docs/contributing/estimator.md#limit). The last
+- Under `off`, 10,000 sudden followers a second exceed the budget, as [light speed forces](../docs/contributing/estimator.md#results). The last
   stale read came at most 29 ms after the first. No other run broke a promise.
 - `adaptive` survives those scenarios only because that many writes make it hold the whole shard. Followers spread over many
   shards cause no surge: by addition, 1,000 a second on each of four shards would exceed the budget.

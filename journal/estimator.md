@@ -143,3 +143,24 @@ A restarted node still misses: it has few reads at first, and samples 2,000 a se
 - Fault seeds are too short for `adaptive` to release the shard, so per-key holds meet freezes, stalls and slow links in the
   traffic scenarios but are hardly tested with crashes. The planted bug `held-horizon-for-unheld-keys` survives 20,000 fault
   seeds, and is caught by the calm traffic scenario.
+
+## The CPU cost in a catch-up
+
+**The target is not shown to be met.** No machine was free for the catch-up of 50 million writes, so the only figures are from two cores: 17,000 reads/s per node, and an import of 1 to 1.5 million rows. docs/performance.md has them.
+`profile-traffic.sh catch-up` had stopped working, since an import takes no `write_regions`. It now profiles each phase as a whole, every 100 µs.
+
+| Found | Change |
+| --- | --- |
+| A start computed all 98 survival curves in cold code: 264 of the restarted node's 525 samples, or 66 ms | It computes two. The restarted node went from 5.6% to 3.8%, in runs that also differ in rate and sampling interval. |
+| Histories of imported rows: about a seventh during the load | A bulk write of a key that is not cached gets none. It no longer counts toward the exposure cap's write rate either. |
+| Each waiting page read the stale count through three objects: 12 to 19% | It reads one field. |
+| A survival curve every second: about 5% | Only after 128 new observations of a class, once the node has run for some minutes. Not measured. |
+
+What remains is nearly all per second, about 3 ms while a node gathers its first 20,000 replays and 1.5 ms later. It runs too rarely to stay compiled or cached: a replay takes about 0.8 µs, and passing a sampled key 4 µs.
+At 17,000 reads/s the reads take 80 ms a second, so that is 2 to 4%. By arithmetic it falls under 1% once reads take a third of a core.
+
+Not landed:
+
+- Passing the time to `Replicator.getAckDelayNanos` saves a clock read per packet, up to 4% of the estimator's time. It shifts the simulation's schedule, and seeds 47 (`EXPIRY`) and 144 (`MEMORY_LEAK`) then failed. Those failures were not diagnosed here.
+- A read replica calibrates a risk model that it never uses.
+- Sampling in proportion to the reads would keep the share low at any rate, but a small cluster would then need hours to calibrate.

@@ -46,3 +46,12 @@ But by symmetry, as many reads lie within g of their burst's end, and a probe ca
 
 **Weights.** The first evaluation weighted answers by the traffic's raw read weights. With sales that draw 200 times the reads, a few cuts then held most answers, as if a node's throughput rose twentyfold. Each cut now has the same weight.
 That moved no figure of the three other shapes by more than 0.001, and the last row from 0.176 to 0.064.
+
+## Seeds that were not used in development
+
+Seeds 2001 to 2003, run once, after the last change; docs/contributing/estimator.md has the table. On the other model's three shapes, 130 of 144 cases met both limits: 35 of 36 on a running node, 36 after an earlier restart, 28 after a restart in the cut, and 31 with a new disk.
+
+- The running node's miss is marketplace, seed 2002, at 600 s: the top decile stated 0.986 and was current 0.938 of the time. A sale on a popular, quiet key would do that; this was not checked.
+- After a restart in the cut, the age of the version alone leaves the Brier score up to 0.044 above the reference. Only saved histories can close that. Saving those of the sampled keys would cover all 20,000 keys of the evaluation and few of a real node's, so it would flatter the figure, and was not built.
+- A new disk cannot know a period that is longer than its life. It could copy its donor's calibration; not built.
+- The evaluation has 20,000 keys, all cached, and samples 32 reads a second. A node reaches that rate from 2,000 reads/s on.

@@ -1,6 +1,10 @@
 /**
  * The currency estimator. docs/contributing/estimator.md gives an overview.
  *
+ * <p>{@link dev.currant.core.estimator.Estimator} decides the reads above confidence 0, as
+ * described below. {@link dev.currant.core.estimator.Forecaster} states the confidence of the
+ * others.
+ *
  * <h2>Error budget</h2>
  *
  * <ul>
