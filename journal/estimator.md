@@ -146,7 +146,7 @@ A restarted node still misses: it has few reads at first, and samples 2,000 a se
 
 ## The CPU cost in a catch-up
 
-**The target is not shown to be met.** No machine was free for the catch-up of 50 million writes, so the only figures are from two cores: 17,000 reads/s per node, and an import of 1 to 1.5 million rows. docs/performance.md has them.
+**The target is not shown to be met.** No machine was free for the catch-up of 50 million writes, so the only figures of a catch-up are from two cores: 17,000 reads/s per node, and an import of 1 to 1.5 million rows. docs/performance.md has them.
 `profile-traffic.sh catch-up` had stopped working, since an import takes no `write_regions`. It now profiles each phase as a whole, every 100 µs.
 
 | Found | Change |
@@ -157,7 +157,7 @@ A restarted node still misses: it has few reads at first, and samples 2,000 a se
 | A survival curve every second: about 5% | Only after 128 new observations of a class, once the node has run for some minutes. Not measured. |
 
 What remains is nearly all per second, about 3 ms while a node gathers its first 20,000 replays and 1.5 ms later. It runs too rarely to stay compiled or cached: a replay takes about 0.8 µs, and passing a sampled key 4 µs.
-At 17,000 reads/s the reads take 80 ms a second, so that is 2 to 4%. By arithmetic it falls under 1% once reads take a third of a core.
+At 17,000 reads/s the reads take 80 ms a second, so that is 2 to 4%. By arithmetic it falls under 1% once reads take a third of a core. A node that answered only `MGET`, with 0.78 of a core, had 0.28%.
 
 Not landed:
 
