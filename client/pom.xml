@@ -18,5 +18,11 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <version>1.18.0</version>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

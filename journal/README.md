@@ -31,6 +31,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Shares of the error budget at any number of shards](budget-shares.md)
 - [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
+- [The dashboard and the client's metrics](dashboard-and-client-metrics.md)
 - [Containers](containers.md)
 - [A region that only reads](reading-regions.md)
 - [The near cache](near-cache.md)

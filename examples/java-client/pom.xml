@@ -58,6 +58,9 @@
                 <root>${basedir}/../../client/src/main/java</root>
                 <root>${basedir}/../../protocol/src/main/java</root>
               </compileSourceRoots>
+              <excludes>
+                <exclude>**/micrometer/**</exclude>
+              </excludes>
             </configuration>
           </plugin>
         </plugins>

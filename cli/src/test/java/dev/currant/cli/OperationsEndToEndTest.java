@@ -274,6 +274,7 @@ class OperationsEndToEndTest {
       prometheus.waitUntilMatching("sum(currant_ready) == 3 and sum(currant_reads_total) > 0");
       prometheus.waitUntilMatching(
           "currant_request_duration_seconds_bucket{operation='read',le='0.01'} > 0");
+      prometheus.checkDashboard();
       LocalCluster local = cluster.processes.attachCluster();
       for (LocalNode node : local.getNodes()) {
         int metricsPort = METRICS_PORT + "abc".indexOf(node.region());

@@ -13,10 +13,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A Prometheus process with the shipped configuration, except for ports, intervals and waits. */
 final class TestPrometheus implements AutoCloseable {
   static final Path DEPLOY_DIRECTORY = Path.of("../deploy");
+
+  private static final Pattern LEGEND_LABEL = Pattern.compile("\\{\\{(\\w+)}}");
 
   private final Process process;
   private final int port;
@@ -62,9 +68,7 @@ final class TestPrometheus implements AutoCloseable {
     Polling.Condition hasSeries =
         () -> {
           try {
-            return sendGet(port, "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8))
-                .body()
-                .contains("\"metric\"");
+            return sendQuery(query).contains("\"metric\"");
           } catch (ConnectException stillStarting) {
             return false;
           }
@@ -72,6 +76,41 @@ final class TestPrometheus implements AutoCloseable {
     assertThat(Polling.waitUntil(hasSeries, TestCluster.TIMEOUT))
         .as("%s%n%s", query, Files.readString(logFile))
         .isTrue();
+  }
+
+  /**
+   * Waits until each query of the shipped dashboard returns series with the labels of its legend.
+   */
+  void checkDashboard() throws IOException {
+    JsonNode dashboard =
+        JsonMapper.shared().readTree(DEPLOY_DIRECTORY.resolve("grafana-dashboard.json"));
+    List<JsonNode> targets = dashboard.findParents("expr");
+    assertThat(targets).isNotEmpty();
+    for (JsonNode target : targets) {
+      String query =
+          target
+              .get("expr")
+              .asString()
+              .replace("$__rate_interval", "1m")
+              .replaceAll("\\$(region|shard)", ".*");
+      waitUntilMatching(query);
+      List<String> labels =
+          LEGEND_LABEL
+              .matcher(target.get("legendFormat").asString())
+              .results()
+              .map(match -> match.group(1))
+              .toList();
+      assertThat(JsonMapper.shared().readTree(sendQuery(query)).findValues("metric"))
+          .as(query)
+          .allMatch(metric -> labels.stream().allMatch(metric::has));
+    }
+  }
+
+  private String sendQuery(String query) throws IOException {
+    HttpResponse<String> response =
+        sendGet(port, "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
+    assertThat(response.body()).as(query).doesNotContain("\"errorType\"");
+    return response.body();
   }
 
   void waitUntilFiring(String alertName) throws IOException {

@@ -101,6 +101,11 @@ public interface CurrantClient extends Commands, AutoCloseable {
 
   ClientStatistics getStatistics();
 
+  /** Reports the requests that end from now on to {@code listener}. */
+  default void addRequestListener(RequestListener listener) {
+    throw new UnsupportedOperationException(getClass() + " does not implement addRequestListener");
+  }
+
   /**
    * Fails every outstanding call, closes the connections and ends the I/O threads. A write that was
    * sent gets {@code UNKNOWN} only once it can no longer get a version, which may be after this

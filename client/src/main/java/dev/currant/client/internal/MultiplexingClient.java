@@ -7,6 +7,7 @@ import dev.currant.client.ClientStatistics;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.Expiry;
 import dev.currant.client.ReadResult;
+import dev.currant.client.RequestListener;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
@@ -31,6 +32,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -221,6 +223,11 @@ public final class MultiplexingClient implements CurrantClient {
   @Override
   public String getRegion() {
     return context.topology.localRegion;
+  }
+
+  @Override
+  public void addRequestListener(RequestListener listener) {
+    context.requestListeners.addListener(Objects.requireNonNull(listener, "listener"));
   }
 
   @Override

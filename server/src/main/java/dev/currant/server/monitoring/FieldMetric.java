@@ -91,7 +91,7 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
           new FieldMetric(
               "expiry_lag_ms",
               "expiry_lag_seconds",
-              1e-3,
+              1e3,
               "How long the oldest expired key has waited for its deletion."),
           new FieldMetric(
               "purged_tombstones",

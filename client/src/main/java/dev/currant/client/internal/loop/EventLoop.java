@@ -48,6 +48,7 @@ public final class EventLoop implements IoThread.Task {
   private final ArrayDeque<Sender> sendersToFlush = new ArrayDeque<>();
   private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
   private final UsageCounter usage;
+  private final RequestListeners listeners;
 
   /** Counts finished requests. At one per coalescing interval, they share packets. */
   private final RateThreshold requestRate;
@@ -67,7 +68,9 @@ public final class EventLoop implements IoThread.Task {
 
   private volatile boolean stopping;
 
-  public EventLoop(ClientSettings settings, IoThread thread, ClientClock clock) {
+  public EventLoop(
+      ClientSettings settings, IoThread thread, ClientClock clock, RequestListeners listeners) {
+    this.listeners = listeners;
     this.thread = thread;
     this.clock = clock;
     this.maxRequestCount = settings.maxInFlightRequests();
@@ -94,12 +97,12 @@ public final class EventLoop implements IoThread.Task {
   public void submitRequest(
       Request request, SubmissionHold hold, @Nullable CurrantException shardRefusal) {
     if (stopping) {
-      request.completeCall(createClosedError(request));
+      completeCall(request, createClosedError(request));
       return;
     }
     CurrantException refusal = shardRefusal != null ? shardRefusal : addUsage(request);
     if (refusal != null) {
-      request.completeCall(refusal);
+      completeCall(request, refusal);
       return;
     }
     do {
@@ -167,10 +170,15 @@ public final class EventLoop implements IoThread.Task {
     if (stopping && request.abandoned) {
       // The timers end with this thread, but a node can stamp the write until its expiry.
       long delayNanos = request.expiryNanos - clock.getNanos();
-      thread.scheduleAfterStop(() -> request.completeCall(error), delayNanos);
+      thread.scheduleAfterStop(() -> completeCall(request, error), delayNanos);
     } else {
-      request.completeCall(error);
+      completeCall(request, error);
     }
+  }
+
+  private void completeCall(Request request, @Nullable CurrantException error) {
+    listeners.recordRequest(request, error, clock);
+    request.completeCall(error);
   }
 
   @Override
@@ -238,7 +246,7 @@ public final class EventLoop implements IoThread.Task {
   /** Thread-safe, because a caller that races with the stop fails its own submission. */
   private void failSubmissions() {
     for (Request request = takeSubmissions(); request != null; request = request.nextRequest) {
-      request.completeCall(createClosedError(request));
+      completeCall(request, createClosedError(request));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
@@ -42,6 +43,11 @@ public final class BulkRequest extends Request {
     super(owner, session, OPTIONS, sizeBytes);
     this.rows = rows;
     this.errors = new @Nullable CurrantException[rows.size()];
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.BULK_WRITE;
   }
 
   @Override

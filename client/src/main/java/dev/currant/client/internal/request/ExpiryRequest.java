@@ -1,6 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.resp.RespEncoder;
@@ -16,6 +17,11 @@ public final class ExpiryRequest extends SingleKeyRequest<Optional<Instant>> {
 
   public ExpiryRequest(Owner owner, SessionTokens session, RequestOptions options, byte[] key) {
     super(owner, session, options, key, 0);
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.READ;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.currant.client.internal.request;
 import dev.currant.client.BatchResult;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
@@ -100,6 +101,11 @@ public final class MultiGetRequest extends Request {
     this.batch = batch;
     this.keyIndexes = keyIndexes;
     enableFallback();
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.READ;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.session.SessionTokens;
@@ -26,6 +27,11 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
     super(owner, session, options, key, 0);
     this.isCacheMiss = isCacheMiss;
     enableFallback();
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.READ;
   }
 
   @Override

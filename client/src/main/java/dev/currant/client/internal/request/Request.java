@@ -2,6 +2,7 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
@@ -163,6 +164,10 @@ public abstract class Request extends RoutedRequest<Request> {
 
   /** Completes the call with {@code error}, or with the decoded reply if that is null. */
   public abstract void completeCall(@Nullable CurrantException error);
+
+  public Operation getOperation() {
+    return Operation.OTHER;
+  }
 
   /** Returns whether the caller cancelled or completed the future itself. */
   public final boolean isCancelled() {

@@ -1,6 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.UpdateResult;
 import dev.currant.client.internal.session.SessionTokens;
@@ -27,6 +28,11 @@ public final class UpdateRequest<T extends @Nullable Object>
     super(admission, session, options, key, (int) command.getOperandBytes());
     this.command = command;
     this.requestId = group.isOrdered() ? 0 : randomId;
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.UPDATE;
   }
 
   @Override

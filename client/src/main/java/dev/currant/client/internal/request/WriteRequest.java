@@ -2,6 +2,7 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.Expiry;
+import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.session.SessionTokens;
@@ -30,6 +31,11 @@ public final class WriteRequest extends KeyWriteRequest<WriteResult> {
     super(admission, session, options, key, value == null ? 0 : value.length);
     this.value = value;
     this.expiryArguments = expiry.listArguments();
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.WRITE;
   }
 
   @Override

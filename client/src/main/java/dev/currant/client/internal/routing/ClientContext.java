@@ -3,6 +3,7 @@ package dev.currant.client.internal.routing;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.client.internal.connection.ConnectPacer;
+import dev.currant.client.internal.loop.RequestListeners;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.topology.Topology;
@@ -30,6 +31,7 @@ public final class ClientContext {
   /** One permit for each {@link ReadDuplicator} that may still open connections. */
   public final Semaphore duplicatorPermits;
 
+  public final RequestListeners requestListeners = new RequestListeners();
   public final LongAdder hedgedReadCount = new LongAdder();
   public final LongAdder failoverCount = new LongAdder();
   public final LongAdder suspicionCount = new LongAdder();

@@ -104,7 +104,7 @@ public final class DispatcherTable implements TopologyRefresher.Listener {
       int loopIndex = dispatchers.size() % context.settings.ioThreadCount();
       if (loopIndex == loops.size()) {
         IoThread thread = context.platform.createIoThread("currant-client-io-" + loopIndex);
-        loops.add(new EventLoop(context.settings, thread, context.clock));
+        loops.add(new EventLoop(context.settings, thread, context.clock, context.requestListeners));
         thread.startTask(loops.get(loopIndex));
       }
       ShardDispatcher dispatcher =
