@@ -10,6 +10,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Running the tests side by side](parallel-tests.md)
 - [Rolling upgrades behind one feature level](feature-level.md)
 - [Fewer peer packets](peer-packets.md)
+- [A peer that wakes from a freeze](waking-peers.md)
 - [The baseline](baseline.md)
 - [One shard on separate machines](scale-one-shard.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)

@@ -275,6 +275,7 @@ public final class Replicator {
 
   /** Opens a stream to each reachable peer that has none, and submits the group commit. */
   public void pollReplication(long nowNanos) {
+    publisher.closeAbandonedStreams(nowNanos);
     publisher.openMissingStreams(nowNanos);
     recountVotesIfNeeded();
     commit.submitBatchIfDue(voterRules, this::onFlushed, nowNanos);

@@ -9,6 +9,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
@@ -21,6 +22,12 @@ import java.util.List;
 
 /** Writes this replica's votes and notices to the outgoing streams. Owned by the replica thread. */
 public final class VotePublisher {
+  /**
+   * A peer votes for each old entry in a stream, and relays it to members that have forgotten it. A
+   * catch-up needs neither step, and no datagrams. See journal/waking-peers.md.
+   */
+  private static final long MAX_SILENT_BACKLOG_BYTES = 512 << 10;
+
   final DueTimes dueTimes;
 
   private final LocalReplica local;
@@ -152,6 +159,18 @@ public final class VotePublisher {
     int coordinatorIndex = Versions.getCoordinatorIndex(inFlight.version);
     if (peers.containsPeer(coordinatorIndex)) {
       peers.getPeer(coordinatorIndex).appendRecord(new ReservationConflict(inFlight.version));
+    }
+  }
+
+  /** Closes each stream whose silent receiver would be better off with a catch-up. */
+  void closeAbandonedStreams(long nowNanos) {
+    for (Peer peer : peers.getAllPeers()) {
+      StreamSender sender = peer.getOutgoing();
+      if (sender != null
+          && sender.getUnsentBytes() > MAX_SILENT_BACKLOG_BYTES
+          && !peer.isReachable(nowNanos)) {
+        peer.outgoing.closeStream();
+      }
     }
   }
 
