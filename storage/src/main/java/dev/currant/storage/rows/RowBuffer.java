@@ -29,7 +29,7 @@ final class RowBuffer {
   private static final int OFFSET_BITS = 16;
 
   private static final int CHUNK_BYTES = 1 << OFFSET_BITS;
-  private static final int BUCKET_COUNT = 1 << 14;
+  private static final int BUCKET_COUNT = MAX_ROW_COUNT / 2;
   private static final int PREFETCH_ROW_COUNT = 32;
   private static final int LINE_BYTES = 64;
 

@@ -32,7 +32,7 @@ final class UnwrittenRows {
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
   /** A buffer that grows faster than this is left to fill, and so becomes one sorted file. */
-  private static final double LOADING_BYTES_PER_NANO = 20e6 / 1e9;
+  private static final double LOADING_BYTES_PER_NANO = 8e6 / 1e9;
 
   /** One buffer, and the lock under which it is written. */
   private static final class Generation {
