@@ -11,7 +11,6 @@ import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.ReservationConflict;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,8 +56,7 @@ public final class EntryTable {
   public final KeyReservations reservations = new KeyReservations();
 
   private final ArrayDeque<InFlightEntry> extendedEntries = new ArrayDeque<>();
-  private final Long2ObjectOpenHashMap<InFlightEntry> entriesByVersion =
-      new Long2ObjectOpenHashMap<>();
+  private final EntriesByVersion entriesByVersion = new EntriesByVersion();
   private final PendingByVersion pendingByVersion = new PendingByVersion();
   private final PendingByKey ownByKey = new PendingByKey();
   private final PendingByKey gatingByKey = new PendingByKey();
@@ -106,7 +104,7 @@ public final class EntryTable {
   }
 
   public @Nullable InFlightEntry findEntry(long version) {
-    return entriesByVersion.get(version);
+    return entriesByVersion.findEntry(version);
   }
 
   /**
@@ -350,7 +348,7 @@ public final class EntryTable {
   }
 
   Collection<InFlightEntry> getAllEntries() {
-    return entriesByVersion.values();
+    return entriesByVersion.listEntries();
   }
 
   /**
@@ -398,7 +396,7 @@ public final class EntryTable {
   private InFlightEntry addPending(Payload payload, long nowNanos) {
     InFlightEntry inFlight = new InFlightEntry(payload, nowNanos);
     checkInvariant(
-        entriesByVersion.put(inFlight.version, inFlight) == null,
+        entriesByVersion.tryAddEntry(inFlight),
         "versions are unique",
         inFlight.version);
     inFlight.conflicting = reservations.hasConflict(payload);
@@ -477,7 +475,7 @@ public final class EntryTable {
     inFlight.discarded = true;
     inFlight.loggedAsCommitted = true;
     markVisible(inFlight);
-    entriesByVersion.remove(visibleEntries.removeLast().version);
+    entriesByVersion.removeEntry(visibleEntries.removeLast().version);
   }
 
   private static void addToSlotCounts(AtomicIntegerArray countBySlot, Payload payload, int delta) {
@@ -490,7 +488,7 @@ public final class EntryTable {
     while (!extendedEntries.isEmpty()
         && (extendedEntries.size() > MAX_EXTENDED_ENTRY_COUNT
             || nowNanos - extendedEntries.element().arrivalNanos >= EXTENDED_RETENTION_NANOS)) {
-      entriesByVersion.remove(extendedEntries.remove().version);
+      entriesByVersion.removeEntry(extendedEntries.remove().version);
     }
     for (int count = visibleEntries.size(); count > 0; count--) {
       InFlightEntry oldest = visibleEntries.element();
@@ -503,7 +501,7 @@ public final class EntryTable {
       } else if ((awaitedVoterMask & ~oldest.voterMask) != 0) {
         extendedEntries.add(oldest);
       } else {
-        entriesByVersion.remove(oldest.version);
+        entriesByVersion.removeEntry(oldest.version);
       }
     }
   }
