@@ -50,7 +50,7 @@ final class CacheWarmer {
   void startPass(long firstPosition, long limitPosition) {
     int pass = latestPass.incrementAndGet();
     passStartNanos = System.nanoTime();
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 1, 12);
     runningThreadCount.addAndGet(threadCount);
     for (int index = 0; index < threadCount; index++) {
       long startPosition = firstPosition + (limitPosition - firstPosition) * index / threadCount;
