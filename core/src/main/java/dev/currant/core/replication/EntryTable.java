@@ -395,10 +395,7 @@ public final class EntryTable {
 
   private InFlightEntry addPending(Payload payload, long nowNanos) {
     InFlightEntry inFlight = new InFlightEntry(payload, nowNanos);
-    checkInvariant(
-        entriesByVersion.tryAddEntry(inFlight),
-        "versions are unique",
-        inFlight.version);
+    checkInvariant(entriesByVersion.tryAddEntry(inFlight), "versions are unique", inFlight.version);
     inFlight.conflicting = reservations.hasConflict(payload);
     pendingByVersion.addEntry(inFlight);
     pendingListener.accept(payload);
