@@ -80,6 +80,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Client TLS and roles](client-security.md)
 - [Named users](named-users.md)
 - [Rotating secrets](rotation.md)
+- [Bug 515: TLS at the connection limit](bug-515-tls-at-connection-limit.md)
+- [Bug 517: the PING of an isolated node](bug-517-ping-of-isolated-node.md)
 - [Metrics and draining](metrics.md)
 - [Read fan-out](read-fan-out.md)
 - [`FALLBACK`](fallback-reads.md)

@@ -58,5 +58,8 @@ public final class ErrorDetails {
   public static final String SESSION_NEEDS_VOTER =
       "the streams lag, and only the region's voter can keep the session";
 
+  /** Follows {@code BUSY} in place of a connection's first reply, and precedes the limit. */
+  public static final String CONNECTION_LIMIT_PREFIX = "max_connections is ";
+
   private ErrorDetails() {}
 }

@@ -84,6 +84,8 @@ public final class RequestServer {
             environment.ioThreads.stream().map(IoThread::getEventLoop).toList(),
             environment.tls);
     membership.addListener(forwarder::updateTargets);
+    IsolationMonitor isolationMonitor =
+        new IsolationMonitor(membership, replicas, forwarder, environment.scheduler);
     services =
         new NodeServices(
             membership,
@@ -100,7 +102,9 @@ public final class RequestServer {
             environment.workers,
             () -> draining,
             () -> leaving,
-            () -> !listening);
+            () -> !listening,
+            isolationMonitor::isIsolatedAlone);
+    isolationMonitor.scheduleCheck();
     for (IoThread thread : environment.ioThreads) {
       SessionRevalidator revalidator = new SessionRevalidator(thread, credentials);
       credentials.addListener(_ -> revalidator.scheduleRevalidation());

@@ -205,6 +205,28 @@ final class ClientTlsTest {
   }
 
   @Test
+  void excessConnectionGetsBusyInItsOwnProtocol() throws Exception {
+    try (TestCluster full =
+        new TestCluster(directory, List.of("c"), 1, createSettings("max_connections", "1"))) {
+      full.startNode("c0");
+      try (TestClient first =
+          new TestClient(
+              wrapSocket(new Socket(InetAddress.getLoopbackAddress(), full.getPort("c0"))))) {
+        authenticateClient(first, "client");
+        try (TestClient tlsClient =
+                new TestClient(
+                    wrapSocket(new Socket(InetAddress.getLoopbackAddress(), full.getPort("c0"))));
+            TestClient plaintextClient = full.connectTo("c0")) {
+          for (TestClient client : List.of(tlsClient, plaintextClient)) {
+            assertThat(client.getText("PING")).isEqualTo("-BUSY max_connections is 1");
+            assertThatThrownBy(client::readReply).isInstanceOf(IOException.class);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void invalidTlsSettingsStopTheNode(@TempDir Path otherDirectory) throws IOException {
     SecretFiles.createClusterSecrets(otherDirectory, true);
     assertRefused("tls_key_file", otherDirectory.resolve("ca.key"), "is not the key of");

@@ -3,6 +3,7 @@ package dev.currant.cluster.status;
 import static dev.currant.server.membership.TopologyExchange.readLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import java.io.BufferedInputStream;
@@ -51,7 +52,9 @@ public final class NodeProbe {
             nodeId, NodeState.UNRESPONSIVE, "the password is wrong, or the user is unknown");
       }
       String pingReply = readLine(input);
-      if (pingReply.equals("+PONG")) {
+      // An isolated node still serves its copy; INFO shows which peers it lacks.
+      if (pingReply.equals("+PONG")
+          || pingReply.equals("-LOADING " + NodeServices.ISOLATION_REASON)) {
         return new NodeStatus(nodeId, NodeState.SERVING, "", readInfo(input));
       }
       if (pingReply.startsWith("-LOADING ")) {

@@ -27,6 +27,12 @@ class NodeProbeTest {
   }
 
   @Test
+  void fullNodeIsNamedAsSuch() throws Exception {
+    assertThat(probeMockNode("-BUSY max_connections is 2\r\n").detail())
+        .contains("no free connection: max_connections is 2");
+  }
+
+  @Test
   void digestRequestSendsThePasswordFirst() throws Exception {
     String expected = "*2\r\n$4\r\nAUTH\r\n$6\r\nsecret\r\n*1\r\n$6\r\nDIGEST\r\n";
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

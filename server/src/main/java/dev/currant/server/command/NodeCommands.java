@@ -51,13 +51,9 @@ final class NodeCommands {
     if (arguments.getCount() > 2) {
       throw CommandType.PING.createArityError();
     }
-    String unreadyReason = services.findUnreadyReason();
-    if (unreadyReason != null) {
-      writer.writeError(ErrorCode.LOADING, unreadyReason);
-    } else if (services.reconnectWait().isWaiting(services.clock().getMonotonicNanos())) {
-      writer.writeError(ErrorCode.LOADING, "waiting for redirected cluster clients to reconnect");
-    } else if (services.handbackFence().isStarting()) {
-      writer.writeError(ErrorCode.LOADING, "taking reads back from the region's read replicas");
+    String loadingReason = services.findLoadingReason();
+    if (loadingReason != null) {
+      writer.writeError(ErrorCode.LOADING, loadingReason);
     } else if (arguments.getCount() == 2) {
       writer.writeBulk(arguments, 1);
     } else {

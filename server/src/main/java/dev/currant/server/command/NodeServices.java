@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param draining true once the node refuses writes and closes its connections
  * @param leaving true from the start of a shutdown
  * @param warmingUp true until the node listens for clients
+ * @param isolatedAlone true while the node hears too few voters, and its region is not cut off too
  */
 public record NodeServices(
     Membership membership,
@@ -43,7 +44,10 @@ public record NodeServices(
     Executor workers,
     BooleanSupplier draining,
     BooleanSupplier leaving,
-    BooleanSupplier warmingUp) {
+    BooleanSupplier warmingUp,
+    BooleanSupplier isolatedAlone) {
+  public static final String ISOLATION_REASON = "the node is cut off from its shard's voters";
+
   /** Returns the current credentials, which change with their files. */
   public Credentials credentials() {
     return credentialStore.getCredentials();
@@ -84,6 +88,19 @@ public record NodeServices(
     handbackFence.recordAbsence(clock().getMonotonicNanos());
     ReplicaInstance instance = supervisor.getInstance();
     return instance != null && instance.isServing() ? NodeHealth.DEGRADED : NodeHealth.DOWN;
+  }
+
+  /** Says why clients should use another node of the region, or returns null if they should not. */
+  public @Nullable String findLoadingReason() {
+    String unreadyReason = findUnreadyReason();
+    if (unreadyReason != null) {
+      return unreadyReason;
+    } else if (reconnectWait.isWaiting(clock().getMonotonicNanos())) {
+      return "waiting for redirected cluster clients to reconnect";
+    } else if (handbackFence.isStarting()) {
+      return "taking reads back from the region's read replicas";
+    }
+    return isolatedAlone.getAsBoolean() ? ISOLATION_REASON : null;
   }
 
   /** Says why the node should get no traffic now, or returns null if it is ready. */

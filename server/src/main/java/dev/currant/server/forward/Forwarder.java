@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,20 @@ public final class Forwarder {
   /** Returns, by node id, the health of this region's other copies of one shard. */
   public CompletableFuture<Map<String, NodeHealth>> probeShard(int shardIndex) {
     return routers.get(shardIndex).probeLinks(false);
+  }
+
+  /** Probes this region's copies of up to {@code maxShardCount} shards, from the given one on. */
+  public CompletableFuture<RegionSurvey> surveyRegion(int firstShardIndex, int maxShardCount) {
+    RegionSurvey survey =
+        new RegionSurvey(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+    int shardCount = routers.size();
+    return CompletableFuture.allOf(
+            IntStream.range(0, Math.min(shardCount, maxShardCount))
+                .mapToObj(
+                    offset ->
+                        routers.get((firstShardIndex + offset) % shardCount).surveyLinks(survey))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> survey);
   }
 
   /** Probes all shards, and returns a mutable map. See {@link ShardProbe}. */

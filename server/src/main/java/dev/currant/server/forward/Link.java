@@ -110,6 +110,11 @@ final class Link implements Target {
   private @Nullable Channel channel;
   private boolean closed;
 
+  /** Whether the current connection is being closed for its silence, and whether the last was. */
+  private boolean isTimingOut;
+
+  private boolean hasTimedOut;
+
   /** The signature by which the target knows this node on the current connection. */
   private String sentSignatureHex = "";
 
@@ -211,6 +216,12 @@ final class Link implements Target {
     return detector.isDegraded() ? NodeHealth.DEGRADED : NodeHealth.HEALTHY;
   }
 
+  /** Returns whether the target neither replies nor refuses connections, also across reconnects. */
+  boolean isSilent(long nowNanos) {
+    return hasTimedOut
+        || nowNanos - detector.getProbeSilenceStartNanos() > Forwarder.TAKEOVER_SILENCE_NANOS;
+  }
+
   boolean isRegionVoter() {
     return sameRegion && !target.isReadReplica();
   }
@@ -234,6 +245,7 @@ final class Link implements Target {
     }
     if (channel != null
         && nowNanos - detector.getProbeSilenceStartNanos() > RECONNECT_SILENCE_NANOS) {
+      isTimingOut = true;
       var _ = channel.close();
     } else if (nowNanos >= detector.getProbeDueNanos()) {
       recordProbeSent(nowNanos);
@@ -377,6 +389,8 @@ final class Link implements Target {
   private void handleClose() {
     channel = null;
     isHandshakeComplete = false;
+    hasTimedOut = isTimingOut;
+    isTimingOut = false;
     writer.clearBytes();
     long nowNanos = linkContext.getNanos();
     boolean wasIdle = established && findNodeHealth(nowNanos) == null;
@@ -430,6 +444,7 @@ final class Link implements Target {
       HealthReply report =
           reply.getErrorCode() == null ? HealthReply.parseText(reply.getText()) : null;
       established = true;
+      hasTimedOut = false;
       HealthState state = report == null ? HealthState.LOADING : report.state();
       reportNanos = nowNanos;
       detector.recordProbeReply(nowNanos, state);

@@ -89,6 +89,32 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     return probe.result;
   }
 
+  /** Adds this region's copies to {@code survey}. Thread-safe. */
+  CompletableFuture<?> surveyLinks(RegionSurvey survey) {
+    return CompletableFuture.supplyAsync(
+            () -> links.stream().filter(Link::isLocal).toList(), context.eventLoop())
+        .thenComposeAsync(
+            localLinks -> {
+              ShardProbe probe =
+                  new ShardProbe(
+                      context.clock(),
+                      context.eventLoop(),
+                      localLinks,
+                      /* mayLeaveRegion= */ false);
+              var completion =
+                  probe.result.thenAccept(
+                      healthById -> {
+                        survey.healthById().putAll(healthById);
+                        localLinks.stream()
+                            .filter(link -> link.isSilent(context.getNanos()))
+                            .forEach(link -> survey.silentIds().add(link.nodeId));
+                      });
+              probe.pollLinks();
+              return completion;
+            },
+            context.eventLoop());
+  }
+
   private void replaceLinks(Map<Integer, Topology.Node> targetsByMemberId) {
     List<Link> removedLinks =
         links.stream().filter(link -> !targetsByMemberId.containsValue(link.target)).toList();

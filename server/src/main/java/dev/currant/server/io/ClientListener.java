@@ -1,7 +1,9 @@
 package dev.currant.server.io;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.ClientTls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -66,17 +68,26 @@ public final class ClientListener implements AutoCloseable {
 
   /** Sends a plaintext error reply and closes {@code channel}. */
   static void refuseConnection(Channel channel, ErrorCode code, String detail) {
+    sendAndClose(channel, encodeError(code, detail));
+  }
+
+  static byte[] encodeError(ErrorCode code, String detail) {
     RespWriter writer = new RespWriter();
     writer.writeError(code, detail);
+    return writer.removeBytes(0);
+  }
+
+  static void sendAndClose(Channel channel, byte[]... parts) {
     var _ =
         channel
-            .writeAndFlush(Unpooled.wrappedBuffer(writer.removeBytes(0)))
+            .writeAndFlush(Unpooled.wrappedBuffer(parts))
             .addListener(ChannelFutureListener.CLOSE);
   }
 
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
     private final List<Worker> workers;
     private int nextWorkerIndex;
+    private int excessConnectionCount;
 
     Acceptor(List<Worker> workers) {
       this.workers = workers;
@@ -90,10 +101,7 @@ public final class ClientListener implements AutoCloseable {
       if (resources.connectionCount.get() >= resources.maxConnectionCount) {
         resources.refusalListener.run();
         resources.rejectedConnectionCount.increment();
-        // On this thread, so that refused sockets hold no descriptors in another one's queue.
-        var _ = context.channel().eventLoop().register(channel);
-        refuseConnection(
-            channel, ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
+        refuseExcessConnection(context, channel, worker);
         return;
       }
       resources.connectionCount.incrementAndGet();
@@ -121,6 +129,32 @@ public final class ClientListener implements AutoCloseable {
                 }
               });
       var _ = worker.thread().getEventLoop().register(channel);
+    }
+
+    /** Stays on this thread, so that refused sockets hold no descriptors in another one's queue. */
+    private void refuseExcessConnection(
+        ChannelHandlerContext context, Channel channel, Worker worker) {
+      String detail =
+          ErrorDetails.CONNECTION_LIMIT_PREFIX + worker.thread().resources.maxConnectionCount;
+      ListenerTls tls = worker.tls();
+      ClientTls clientTls = tls == null ? null : tls.clientTls();
+      boolean awaitsInput = excessConnectionCount < ExcessConnectionHandler.MAX_CONNECTION_COUNT;
+      if (tls != null && clientTls != null && awaitsInput) {
+        excessConnectionCount++;
+        channel
+            .pipeline()
+            .addLast(new ExcessConnectionHandler(clientTls, tls.clientHandshakeExecutor(), detail));
+        var _ =
+            channel
+                .closeFuture()
+                .addListener(_ -> context.executor().execute(() -> excessConnectionCount--));
+      }
+      var _ = context.channel().eventLoop().register(channel);
+      if (clientTls == null) {
+        refuseConnection(channel, ErrorCode.BUSY, detail);
+      } else if (!awaitsInput) {
+        var _ = channel.close();
+      }
     }
 
     /** Pauses after a failure such as too many open files, which would otherwise repeat at once. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link DirectIo}. Owned by the I/O thread.
  */
 final class TlsDetector extends ChannelInboundHandlerAdapter {
-  private static final byte TLS_HANDSHAKE_RECORD = 0x16;
+  static final byte TLS_HANDSHAKE_RECORD = 0x16;
   private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
 
   private final ListenerTls tls;
@@ -108,7 +108,7 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
       return new TlsHandshake(
           clientTls.createSession(),
           tls.clientHandshakeExecutor(),
-          connection.getOutput(),
+          connection.getOutput()::sendRawBytes,
           session -> {
             context.pipeline().remove(TlsDetector.this);
             input.startTlsSession(session);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private final TlsSession session;
   private final Executor executor;
-  private final SocketOutput output;
+  private final Consumer<byte[]> output;
   private final Consumer<TlsSession> completionListener;
   private final ByteArrayOutputStream queuedInput = new ByteArrayOutputStream();
 
@@ -36,7 +36,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   TlsHandshake(
       TlsSession session,
       Executor executor,
-      SocketOutput output,
+      Consumer<byte[]> output,
       Consumer<TlsSession> completionListener) {
     this.session = session;
     this.executor = executor;
@@ -95,7 +95,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     if (failure != null) {
       context.fireExceptionCaught(failure);
     } else if (step != null) {
-      output.sendRawBytes(step.output());
+      output.accept(step.output());
     }
     isStepRunning = false;
     if (step == null || step.state() == HandshakeState.FAILED || !context.channel().isActive()) {

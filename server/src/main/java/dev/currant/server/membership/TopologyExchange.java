@@ -100,6 +100,9 @@ public final class TopologyExchange {
     String text = line.toString(UTF_8).strip();
     if (text.equals("-ERR " + ErrorDetails.TLS_REQUIRED)) {
       throw new IOException("the node requires TLS; give --ca-file");
+    } else if (text.startsWith("-BUSY " + ErrorDetails.CONNECTION_LIMIT_PREFIX)) {
+      throw new IOException(
+          "the node has no free connection: " + text.substring("-BUSY ".length()));
     }
     return text;
   }

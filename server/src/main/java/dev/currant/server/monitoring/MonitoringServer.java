@@ -29,7 +29,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /**
- * Serves {@code /metrics}, {@code /health} and {@code /ready} on threads of its own. Thread-safe.
+ * Serves {@code /metrics}, {@code /health}, {@code /ready} and {@code /ping} on threads of its own.
+ * Thread-safe.
  */
 public final class MonitoringServer implements AutoCloseable {
   private static final long THREAD_TIMEOUT_SECONDS = 2;
@@ -98,22 +99,26 @@ public final class MonitoringServer implements AutoCloseable {
         awaitThreads();
         sendText(exchange, HttpURLConnection.HTTP_OK, "healthy");
       }
-      case "/ready" -> {
-        // The reason can contain paths and addresses, so only PING tells it.
-        boolean isReady =
-            services.isPreferred()
-                && !services.reconnectWait().isWaiting(services.clock().getMonotonicNanos());
-        sendText(
-            exchange,
-            isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-            isReady ? "ready" : "not ready");
-      }
+      case "/ready" ->
+          sendReadiness(
+              exchange,
+              services.isPreferred()
+                  && !services.reconnectWait().isWaiting(services.clock().getMonotonicNanos()));
+      case "/ping" -> sendReadiness(exchange, services.findLoadingReason() == null);
       default ->
           sendText(
               exchange,
               HttpURLConnection.HTTP_NOT_FOUND,
-              "the paths are /metrics, /health and /ready");
+              "the paths are /metrics, /health, /ready and /ping");
     }
+  }
+
+  /** The reason can contain paths and addresses, so only PING tells it. */
+  private static void sendReadiness(HttpExchange exchange, boolean isReady) throws IOException {
+    sendText(
+        exchange,
+        isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+        isReady ? "ready" : "not ready");
   }
 
   private Map<String, String> fetchInfo()

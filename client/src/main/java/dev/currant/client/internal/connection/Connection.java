@@ -280,6 +280,10 @@ public final class Connection {
       if (awaitingAuthReply) {
         // After a wrong password, the probe fails with NOAUTH.
         awaitingAuthReply = false;
+        CurrantException error = ReplyElements.pollError(reader);
+        if (error != null && error.getCode() == ErrorCode.BUSY) {
+          throw new IOException(error.getMessage());
+        }
       } else {
         handleReply(reader, nowNanos);
       }

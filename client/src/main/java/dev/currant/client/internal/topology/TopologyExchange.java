@@ -5,6 +5,7 @@ import dev.currant.client.internal.config.Login;
 import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.transport.NodeChannel;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.resp.ReplyBuffer;
 import dev.currant.protocol.resp.RespEncoder;
@@ -82,7 +83,9 @@ final class TopologyExchange {
     CurrantException error = ReplyElements.pollError(reader);
     // After a wrong password, TOPOLOGY fails with NOAUTH.
     if (error != null
-        && (step != Step.AUTH_REPLY || error.getReason() == ErrorReason.TLS_REQUIRED)) {
+        && (step != Step.AUTH_REPLY
+            || error.getCode() == ErrorCode.BUSY
+            || error.getReason() == ErrorReason.TLS_REQUIRED)) {
       throw error;
     }
     if (step == Step.TOPOLOGY_REPLY) {
