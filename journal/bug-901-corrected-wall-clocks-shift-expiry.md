@@ -31,7 +31,8 @@ A final row stores the shard's lead in 8 more bytes, under the last free header 
 `DeadlineClock` clamps the shard's time between the time that a majority of the wall clocks has reached and the time that a majority has not passed. With three voters, both are the median.
 With two in reach, they are the two clocks, so one wrong clock beside a dead voter moves nothing. The lower of the two, which the slew uses, would have shortened every new TTL by that clock's lag.
 The first version clamped the shard's time itself. In seed 30951282, the shard led by 0.9 s and one wall clock by 27 s, so each brief partition stepped the clock between the two times.
-With a lead of an hour, that deleted keys; seed 47, on another schedule, lost one by the same step. The clock now keeps its earlier lead as far as the bounds allow.
+With a lead of an hour, that deleted keys. On another schedule of seed 47, it jumped by about 0.2 s and expired a key early, probably because a peer's offset was unmeasured and its bound therefore wide.
+The clock now keeps its earlier lead as far as the bounds allow. Both seeds pass with that change alone.
 A lead of up to 20 ms counts as 0, so a healthy shard behaves as before. No packet changed: the peers' wall offsets were already in their status.
 
 Three other places compared a deadline with the shard's time:

@@ -141,23 +141,29 @@ public final class SimulatedRowStore implements RowStore {
       cacheRow(keyIndex);
       copyRow(keyIndex, row);
     }
-    Runnable failure = () -> callback.accept(null);
-    loadFailures.add(failure);
-    if (closed) {
-      context.events().scheduleAfter(0, this::failLoads);
-    }
     Runnable completion =
         () -> {
-          loadFailures.remove(failure);
           if (row != null && !copiesAtOnce) {
             cacheRow(keyIndex);
             copyRow(keyIndex, row);
           }
           callback.accept(row);
         };
-    context
-        .events()
-        .scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(completion));
+    scheduleLoad(completion, () -> callback.accept(null));
+  }
+
+  /** As in the real store, {@code failure} ends a load that the store's closing interrupts. */
+  private void scheduleLoad(Runnable completion, Runnable failure) {
+    loadFailures.add(failure);
+    if (closed) {
+      context.events().scheduleAfter(0, this::failLoads);
+    }
+    Runnable task =
+        () -> {
+          loadFailures.remove(failure);
+          completion.run();
+        };
+    context.events().scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(task));
   }
 
   @Override
@@ -178,9 +184,7 @@ public final class SimulatedRowStore implements RowStore {
                   ? row
                   : new Entry(key, null, catalog == null ? 0 : catalog.getVersion(keyIndex)));
         };
-    context
-        .events()
-        .scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(completion));
+    scheduleLoad(completion, () -> callback.accept(null));
   }
 
   @Override
