@@ -37,3 +37,7 @@ The build was 08bda811 with LZ4 in the row files, `direct_io=true` and `log_rete
 
 The run with plain reads also reported 2.8 million stale reads. That was the checker: it gave a plain reply from the loaded catalog version 0, and that catalog version 1. The five examples that it kept were all of that kind, and `MergedHistoryTest` now has the case.
 That run therefore says nothing about the staleness of plain reads.
+
+## Second rehearsal
+The questions: do the fixes of those four causes and of bug 1110 hold on separate machines, and what is left of the tail? Questions 2 and 3 are still open.
+The rule, fixed before the start: each region starts three node machines and six client machines, and keeps the two and four with the least steal time in one `check-network`. Nothing is exchanged afterwards.
