@@ -41,3 +41,31 @@ A 0.2.0 node ignores the rotation file, and answers `AUTH @node` with an error t
 
 A grant lists only the keys that its user may read. If the patterns widened at once, a client could read a newly permitted key under a grant that had not excluded it.
 So such a connection first gets unfiltered grants for 100 ms, twice the longest lease, and then the new patterns. Both changes end its leases.
+
+## Measurements
+
+`benchmarks/rotation.sh` on two vCPUs: six nodes, the emulator, the load, an import, and a new JVM for each step. It rotates `cluster.secret`, `client.password`, a named user's password, `admin.password` and `ca.key`.
+
+| Run | Reads/s | Changes | Failed | Read p99, worst 10 s |
+|---|---|---|---|---|
+| 1 | 4,000 | Default heartbeats, an import of 2,000 rows/s | 14%, from before the first step | |
+| 2 | 2,000 | Heartbeats of 16 ms, only the C1 compiler | 13%, also before the first step and after the last | |
+| 3 | 2,000 | Also data in tmpfs, and no warm-up | Half, from before the first step | |
+| 4 | 1,000 | Heartbeats of 16 ms, both compilers, tmpfs, an idle import | 0 of 198,086 | 5.8, 12.6 ms |
+| 5 | 1,000 | As 4, with BoringSSL for clients | 0 of over 153,958 | 4.9, 7.6 ms |
+
+Runs 1 to 3 say nothing about rotation: the two cores had no idle time in runs 1 and 3, where that was sampled. All promises held in them, and the imports of runs 1 and 2 finished across the rotations.
+Two wrong guesses cost those runs. C1 alone was meant to save compile time, and made things worse. Then the disk was blamed, but a probe's slowest flush took 37 ms.
+Run 4 overlapped with a test suite on the same cores. No control run was made, so the share of the tools' JVMs in its 12.6 ms is unknown.
+
+In runs 4 and 5 the import sent its rows only at the end, so bulk batches were checked separately. Three nodes with their own directories started on 0.2.0 and were upgraded by the manual:
+
+| Check | Result |
+|---|---|
+| `rotate add` with two 0.2.0 nodes | Refused, and no file changed |
+| The same with `--force`, copied to the new node | All three kept serving. |
+| Tagged `CMSET` of 200 rows with `BULK`, in a loop through a rotation of the cluster secret | 188 of 188 succeeded, the slowest after the first 50 in 176 ms. The sending node counted no unauthentic datagram. |
+| A certificate replaced 2 s before its key | The node presented the old one, and then the new one. |
+| `users.conf` copied without a password file | `rotate check` named the node and the file. |
+
+Not run: a rotation with a node killed during a step, during a slot move, or with stock clients under load.
