@@ -208,6 +208,17 @@ final class NamedUserTest {
   }
 
   @Test
+  void usersNeedAClientPasswordButAnEmptyFileDoesNot() throws IOException {
+    Map<String, String> settings = createSettings();
+    settings.keySet().removeIf(name -> name.endsWith("password_file"));
+    assertThatThrownBy(() -> readCredentials(settings))
+        .hasMessageContaining("users_file needs client_password_file");
+    settings.put(
+        "users_file", Files.writeString(directory.resolve("empty.conf"), "# none").toString());
+    assertThat(readCredentials(settings).clientPasswords()).isNull();
+  }
+
+  @Test
   void nodeBeyondLoopbackNeedsTlsAndAnAdminPassword() throws IOException {
     Map<String, String> settings = createSettings();
     settings.putAll(Map.of("listen_host", "0.0.0.0", "admin_password_file", "none"));

@@ -60,7 +60,7 @@ public record Credentials(
     requireSetting(settings, Setting.TLS_KEY_FILE, Setting.CLUSTER_SECRET_FILE);
     requireSetting(settings, Setting.READ_ONLY_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
     requireSetting(settings, Setting.ADMIN_PASSWORD_FILE, Setting.CLIENT_PASSWORD_FILE);
-    requireSetting(settings, Setting.USERS_FILE, Setting.CLIENT_PASSWORD_FILE);
+
     Credentials credentials = readFiles(config);
     if (!isLoopback) {
       checkExposure(settings);
@@ -74,6 +74,10 @@ public record Credentials(
     // First, so that a concurrent change shows as a difference later.
     List<String> fingerprints = Fingerprints.fingerprintSettings(settings);
     ClientTls tls = ClientTls.readTls(config);
+    Map<User, Path> passwordFiles = ClientPasswords.listPasswordFiles(settings);
+    if (!passwordFiles.isEmpty()) {
+      requireSetting(settings, Setting.USERS_FILE, Setting.CLIENT_PASSWORD_FILE);
+    }
     if (settings.isNone(Setting.CLUSTER_SECRET_FILE)) {
       return NONE;
     }
@@ -85,7 +89,7 @@ public record Credentials(
             .map(text -> ClusterSecret.parseSecret(text).deriveSecret(label))
             .distinct()
             .toList();
-    Map<User, Path> passwordFiles = ClientPasswords.listPasswordFiles(settings);
+
     ClientPasswords passwords = passwordFiles.isEmpty() ? null : new ClientPasswords(passwordFiles);
     checkSecretFiles(settings, passwordFiles.values());
     return new Credentials(secrets, passwords, tls, fingerprints);
