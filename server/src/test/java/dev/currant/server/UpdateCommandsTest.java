@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.Limits;
-import dev.currant.server.io.AbandonmentDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +31,24 @@ final class UpdateCommandsTest {
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, List.of("a", "b", "c"), 2, Map.of()).startAllNodes();
+    warmUpUpdates();
+  }
+
+  /**
+   * A node's own warm-up does this too. Without it, the first long pipeline can occupy a replica
+   * thread for so long on a busy machine that the node takes it for a pause.
+   */
+  private void warmUpUpdates() throws IOException {
+    for (String nodeId : List.of("a0", "b0", "c0")) {
+      try (TestClient buyer = cluster.connectTo(nodeId)) {
+        for (int round = 0; round < 20; round++) {
+          String key = cluster.findKey("warm-up", round % 2);
+          buyer.sendText(
+              TestClient.encodeCommand("CINCRBY", key, "1", "FIELD", "stock").repeat(50));
+          var _ = buyer.readReplies(50);
+        }
+      }
+    }
   }
 
   @BeforeEach
@@ -49,18 +66,19 @@ final class UpdateCommandsTest {
   void pipelinesInThreeRegionsSellEachUnitOnce(int shard) throws IOException {
     String key = cluster.findKey("stock", shard);
     client.runCommand("HSET", key, "stock", "5000");
-    String decrement = TestClient.encodeCommand("CINCRBY", key, "-1", "FIELD", "stock", "MIN", "0");
+    String pipeline =
+        TestClient.encodeCommand("CINCRBY", key, "-1", "FIELD", "stock", "MIN", "0").repeat(2000);
 
     List<Long> soldUnits = new ArrayList<>();
     try (TestClient second = cluster.connectTo("b0");
         TestClient third = cluster.connectTo("c0")) {
       List<TestClient> buyers = List.of(client, second, third);
       for (TestClient buyer : buyers) {
-        buyer.sendText(decrement.repeat(2000));
+        buyer.sendText(pipeline);
       }
       for (TestClient buyer : buyers) {
         List<Long> units =
-            readExecutedReplies(buyer, decrement, 2000).stream()
+            buyer.readReplies(2000).stream()
                 .filter(
                     reply ->
                         !reply.equals("-CONFLICT the result would be below MIN; the value is 0"))
@@ -74,18 +92,6 @@ final class UpdateCommandsTest {
     assertThat(soldUnits.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, 5000).boxed().toList());
     assertThat(client.getText("HGET", key, "stock")).isEqualTo("0");
-  }
-
-  /** On a busy machine, a node refuses the writes that waited through a pause. Resends those. */
-  private static List<Object> readExecutedReplies(TestClient buyer, String command, int count)
-      throws IOException {
-    List<Object> replies = new ArrayList<>(buyer.readReplies(count));
-    for (int resendCount = 0; resendCount < 3; resendCount++) {
-      replies.removeIf(("-UNAVAILABLE " + AbandonmentDetector.DELAYED_WRITE_MESSAGE)::equals);
-      buyer.sendText(command.repeat(count - replies.size()));
-      replies.addAll(buyer.readReplies(count - replies.size()));
-    }
-    return replies;
   }
 
   @ParameterizedTest
