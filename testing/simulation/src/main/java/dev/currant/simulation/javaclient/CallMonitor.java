@@ -10,6 +10,7 @@ import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.JavaClientScenario;
 import dev.currant.simulation.server.ServerFaultInjector;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -192,8 +193,11 @@ final class CallMonitor {
       long startNanos, RequestOptions options, CallKind kind, @Nullable Object outcome) {
     long timeoutNanos = options.getDeadlineMillis() * MILLISECOND;
     long runningNanos = context.getNowNanos() - Math.max(startNanos, machine.getPausedUntilNanos());
-    long slewMarginNanos =
-        outcome instanceof CurrantException.UnknownOutcomeException ? MAX_SLEW_MARGIN_NANOS : 0;
+    // A write may be cancelled while it waits to report UNKNOWN.
+    boolean mayAwaitExpiry =
+        outcome instanceof CurrantException.UnknownOutcomeException
+            || (kind == CallKind.WRITE && outcome instanceof CancellationException);
+    long slewMarginNanos = mayAwaitExpiry ? MAX_SLEW_MARGIN_NANOS : 0;
     if (runningNanos - slewMarginNanos
             > timeoutNanos + timeoutNanos / TIMEOUT_TO_SLEW_RATIO + MAX_LATENESS_NANOS
         || (scenario.requiresReadFailover
