@@ -20,6 +20,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
 - [What Currant adds to a bare round trip](client-delays.md)
+- [The Java client's CPU time](client-cpu-time.md)
 - [Machines that stall](stalled-machines.md)
 - [The Java client on an injected platform](client-platform.md)
 - [The real Java client in the simulation](client-simulation.md)

@@ -30,6 +30,18 @@ At 1,000 reads/s, where nothing is held, the steady link gave p50 0.80 and p99 1
 - **Half the wake-ups saved no CPU time.** The guess was a fifth, which `park` and `epoll_wait` had in the profile. The callers now pay for the wake-ups, and the thread's caches are as cold after each.
 - The second miss's rule was not measured by itself. It explains why the sale key's misses took 16 to 20 ms [at full size](scale-full-size.md#faults), but that is not confirmed.
 
+### Each delay on a short link
+One node, 20 µs each way, no near cache, one run of 4 s each. The driver calls in batches every 0.2 ms, so it does not show what the client's batching saves.
+
+| 42,000 items/s | p50, ms | p99, ms |
+| --- | --- | --- |
+| Neither the client nor the node paces | 0.15 | 0.52 |
+| The client does | 0.43 | 1.12 |
+| The node does | 0.82 | 1.46 |
+| Both, as by default | 1.10 | 2.06 |
+
+So the node's pacing is what took a local read from 1 ms at p99 to 2.
+
 ## Waiting for less than a millisecond
 A Java selector waits whole milliseconds, and `parkNanos` sees no socket. So the thread selects with the timeout rounded up, and the first caller after the hold's end wakes it. Earlier callers of a shard that holds make no system call.
 Polling through the last millisecond instead was rejected on paper: most replies arrive in it, so it would have saved two of eight wake-ups and no delay.

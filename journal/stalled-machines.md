@@ -33,6 +33,17 @@ In the far region, a slow moment of both local copies gave p99 150 to 225 ms.
 The first change accounts for these figures: a client that paused beside healthy nodes had no failover before either, since the simulation pauses no network path. So cause 2 has only `FailoverTest.localReplyWinsIfBothArriveDuringAStallOfTheClient`, and cause 3 a unit test.
 The p99 of 32 ms is the price of returning: a pause of 100 ms that begins outside a failover must be detected first. Without the memory of the last failover, p99 with a pausing client was 45 ms instead of 38.
 
+## On real processes
+`bench` with one shard and read replicas on five cores, 8,000 reads/s per region, one run each. `SIGSTOP` paused the load process for 5 to 20 ms, half of the time.
+
+| also paused | region `c` before: failovers, p99 in ms | after |
+| --- | --- | --- |
+| Nothing | 0, 24.7 | 0, 30.8 |
+| Both copies in `c`, as above | 1,038, 30.0 | 187, 26.5 |
+
+**This did not reproduce the 700,000 failovers.** A signal stops the process but not its network path, so the cause on those machines is not confirmed. The p99 values differ by no more than the regions do within one run.
+Three quarters of the misses had a lapsed lease, before and after, and hits were about 50%.
+
 ## Rejected
 - **Waiting a part of the remote round trip before a suspicion moves reads.** A suspicion makes no read slower, since the reads return with the node's first byte. The wait would break the limit of a round trip plus 10 ms after a freeze.
 - **Letting a miss with a lapsed lease wait for the next lease.** Such a miss costs what it would without a cache, and no packet of its own. Waiting saves its bytes, but costs a second round trip whenever the row has changed.
