@@ -19,7 +19,7 @@ Eight shards were not run. The profile of four shards shows no new item that exp
 | change | gain by itself, with one shard and TLS |
 | --- | --- |
 | [Waking for replies instead of polling](client-delays.md), with the other changes since the release | None: 0.47, 0.47, 0.47 cores |
-| Parsing lengths, lines and versions eight bytes at a time (`Words`); copying a chunk's read options instead of encoding them again; one clock read and one lambda less per call | Together 0.47 to 0.42 cores. They were not timed apart; in the profiles, the first took reply parsing from 16% of the I/O thread to 12%. |
+| Parsing lengths, lines and versions eight bytes at a time (`Words`); copying a chunk's read options instead of encoding them again; one clock read and one lambda less per call | Together 0.47 to 0.42 cores. They were not timed apart; in the profiles, the first took reply parsing from 15% of the I/O thread to 9%. |
 | Polling again at once after a large read | At a `coalescingInterval` of 1 ms the thread read 33 KB of TLS per interval, and failed a fifth of the calls, as e6180f52 does. Now none fails, at 0.36 cores. |
 
 ## Roofline
