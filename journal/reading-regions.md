@@ -8,7 +8,10 @@ Every region needed a voter. A fourth region meant N=4, a new token format and a
 
 A read replica already follows every voter, checks every entry of a token, and asks for its own hold. `core` needs to know of a reading region only to refer no read to its voter. So the work
 was in the topology, the two routers and the tools. The guess that a far copy would need a rule of its own for due times was wrong: a read
-beyond `max_hold_ms` waits for watermarks like any read behind a gap, and 261 seeds with such a region found no violation.
+beyond `max_hold_ms` waits for watermarks like any read behind a gap.
+
+Of the first 4,000 seeds tried, 708 runs of the replicas and 898 with servers had such a region, and none failed. The next batch found [bug 1031](bug-1031-destination-returns-a-row-early.md), in the handoff of a slot.
+A planted bug, in which such a copy needs one voter fewer, fails at seed 14.
 
 ## Member ids
 
@@ -45,3 +48,10 @@ the cause was not examined further. A far region costs the slowest two-hop path.
 `scenarios/reading-region.yaml` at 4% of its rates, on two cores for all five processes and the load, with `warm_up=false`: every promise held over 620,530 reads. Read p99 in `d` was 89 ms without a copy,
 2.1 ms with one, and 4.8 ms while `a0` was dead. The run missed its limits all the same: cold JVMs failed 4% of the warm-up's requests before the region existed, and p99 in `a` was 15.5 ms.
 Sessions that move into `d` took 96 ms while `a0` was dead, since `c` must first hear `b`. The limit for them now allows two hops in that case.
+
+On a deployment with TLS, the donor was killed after 4,448 of 150,000 rows. The new node served 4 s later, with the voters' digest. A reshard from one shard to two, and the removal, then succeeded.
+
+## `FALLBACK` in a cut
+
+A Java client that reads one row from the last round trip before a cut gets a token that no read replica can satisfy. Elsewhere the region's voter answers; here its reads fail from 0.5 s on
+(`IsolatedRegionRun.moveToReadingRegion`). Not tried: `VersionTracker` could keep those versions by key, and not age its token, while replies have the path `fallback`.

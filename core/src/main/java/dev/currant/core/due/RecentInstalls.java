@@ -165,6 +165,12 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
     return installNanos + settleDelayNanos;
   }
 
+  /** Returns whether every installed row of {@code slots} has taken effect at all copies. */
+  public boolean areSlotsSettled(BitSet slots, long nowNanos) {
+    return slots.stream()
+        .allMatch(slot -> computeSettleNanos(findLastInstallNanos(slot, slot + 1)) <= nowNanos);
+  }
+
   /** Records the base hold of a watermark that this replica sends. */
   public void recordPromisedHold(long holdNanos, long nowNanos) {
     promisedHold.addSample(holdNanos, nowNanos);

@@ -159,6 +159,13 @@ final class SourceRole implements MoveRole {
         && destination.hasCompleteQuorum(state.attempt(), lossSequence)
         && (destination.areFollowersComplete(state.attempt(), lossSequence, nowNanos)
             || sealedNanos > timeoutNanos * 3 / 4)) {
+      // The destination holds the rows only for its own hold, which may be shorter than this
+      // shard's.
+      if (!local.recentInstalls.areSlotsSettled(move.slots(), nowNanos)) {
+        return nowNanos > local.recentInstalls.computeSettleNanos(sealNanos + timeoutNanos)
+            ? proposeOutcome(state, 0, nowNanos)
+            : null;
+      }
       MoveState withPurges =
           state
               .replaceLossSequence(lossSequence)

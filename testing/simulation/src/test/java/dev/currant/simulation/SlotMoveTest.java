@@ -84,6 +84,24 @@ class SlotMoveTest {
     repeatWithoutBatchFaults(1);
   }
 
+  /** Bug 1031. Only the source has a live copy in the reading region, and so the longer hold. */
+  @Test
+  void destinationReturnsNoRowBeforeItTakesEffectAtTheSource() {
+    scenario.setRoundTripsMillis(2, 2, 2);
+    int farIndex =
+        scenario.addReadingRegion(
+            new long[] {300 * MILLISECOND, 300 * MILLISECOND, 300 * MILLISECOND});
+    scenario.sendsTokenlessReads = true;
+    scenario.moves.clear();
+    addMove(4 * SECOND);
+    addFault(MovePhase.COPYING, DESTINATION, new Fault(FaultKind.CRASH, 0, 4 * SECOND, farIndex));
+    scenario.trafficPhases.add(TrafficPhase.createFlashSale(0, 7 * SECOND, 0, 2000, 200));
+
+    runAndCheck();
+
+    assertThat(trace).filteredOn(line -> line.endsWith("node 0: move 1 is SEALED")).hasSize(1);
+  }
+
   @Test
   void stalledDestinationMakesTheSourceReopenAndTryAgain() {
     addTraffic(8);
