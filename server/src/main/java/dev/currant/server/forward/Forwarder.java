@@ -110,12 +110,20 @@ public final class Forwarder {
         .thenApply(_ -> survey);
   }
 
-  /** Probes all shards, and returns a mutable map. See {@link ShardProbe}. */
+  /**
+   * Probes all shards, and returns a mutable map. A shard that this region lacks is probed at its
+   * voters. See {@link ShardProbe}.
+   */
   public CompletableFuture<Map<String, NodeHealth>> probeShards(boolean mayLeaveRegion) {
     Map<String, NodeHealth> healthById = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-            routers.stream()
-                .map(router -> router.probeLinks(mayLeaveRegion).thenAccept(healthById::putAll))
+            IntStream.range(0, routers.size())
+                .mapToObj(
+                    shard ->
+                        routers
+                            .get(shard)
+                            .probeLinks(mayLeaveRegion || routing.findRegionNodeId(shard) == null)
+                            .thenAccept(healthById::putAll))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> healthById);
   }

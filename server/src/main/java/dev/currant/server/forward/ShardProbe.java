@@ -37,9 +37,7 @@ final class ShardProbe {
     long nowNanos = clock.getAsLong();
     Map<String, NodeHealth> healthById = new HashMap<>();
     boolean isComplete = probeLinks(true, nowNanos, healthById);
-    if (isComplete
-        && (mayLeaveRegion || links.stream().noneMatch(Link::isLocal))
-        && !healthById.containsValue(NodeHealth.HEALTHY)) {
+    if (isComplete && mayLeaveRegion && !healthById.containsValue(NodeHealth.HEALTHY)) {
       isComplete =
           (probeLinks(false, nowNanos, healthById)
                   && links.stream().noneMatch(Link::hasUnansweredProbe))
