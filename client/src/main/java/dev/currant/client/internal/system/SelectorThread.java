@@ -108,6 +108,9 @@ final class SelectorThread extends Thread implements IoThread {
 
   private void handleReadiness(SelectionKey key) {
     needsWakeup.set(false);
-    ((TcpSocket.Handler) key.attachment()).handleReadiness(key.isReadable(), key.isWritable());
+    // An earlier handler of this selection may have closed the socket.
+    if (key.isValid()) {
+      ((TcpSocket.Handler) key.attachment()).handleReadiness(key.isReadable(), key.isWritable());
+    }
   }
 }
