@@ -40,3 +40,31 @@ One node with one I/O thread on two cores. 14,000 connections start at once, and
 - The guess was 0.2 ms for a handshake, and the profile showed 1 ms of generic Montgomery multiplication. The driver's OpenSSL preferred P-384. The node now applies its own order of groups, at the price of one more round trip for such a client. The driver now offers X25519, so the last row changes both ends.
 - The tick of 50 ms visited every connection, and took 3% of the node's time in the storm. It now skips a connection that has nothing in progress, until its next input or the thread's next stall.
 - Times above 3 s come from the listen queue of 4,096: the kernel drops further SYNs, and clients repeat them after whole seconds.
+
+### The first storm after a start
+
+Later storms kept the others within 10 ms, but a node's first did not, and that is when storms happen. Each figure is the others' p99 in ms over 9 s, on a freshly started node of two cores. All 14,000 connections were served in every run, in 3.2 to 4.2 s.
+
+| Change | p99 |
+| --- | --- |
+| None | 28, 22, 118; 13.6 on four quiet cores |
+| 4 accepts for each poll instead of 16, and no paced sleep after one | 22 |
+| That, and the table of descriptors grown at the start | 21, 20, 17 |
+| The accepts, and handshake threads at nice 10 | 19 |
+| All three | 5.9, 8.8 |
+| **All three, at nice 5** | 5.8, 5.5, 6.3; 5.9 in a second storm |
+
+Neither the table nor the priority helped much alone, since a p99 shows only the larger of two delays. The limit on accepts was never removed again, so its own gain is not established.
+Nice 5 keeps a third of the default weight; at 10, a node with saturated cores could miss the 10 s for authentication. Closing 14,000 connections at once still delays a few reads by up to 30 ms.
+
+## A fleet of clients
+
+`benchmarks/fleet.sh --keys 200000 --warm-up-s 8 --duration-s 4` at 6f8dbe0b, once, on 32 quiet vCPUs of AMD EPYC. The node had four cores, and served 83,333 items/s beside 7,500 writes/s. A shard's 1,000 clients are 333 in each region.
+
+| Java clients at the node, without near caches | Node's cores | Of those, I/O threads | Read p50 / p99, ms |
+| --- | --- | --- | --- |
+| 16 | 0.91 | 0.58 | 1.13 / 2.38 |
+| 333 | 2.01 | 1.41 | 1.35 / 4.69 |
+
+The run met its time limit before the result for 1,000 clients at one node, and before any with near caches. It connected its clients one after another, which is the likely cause, and it now uses 32 threads.
+On five shared cores, 333 clients saturated the load generator. There, near caches of 16 clients cut the bytes on loopback from 57 to 42 MB/s, at 60,000 items/s.

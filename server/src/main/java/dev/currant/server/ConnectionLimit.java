@@ -13,7 +13,7 @@ final class ConnectionLimit {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
 
   /** For the JVM, the peers, the log and RocksDB, which keeps every table file open. */
-  private static final int MIN_RESERVED_COUNT = 512;
+  static final int MIN_RESERVED_COUNT = 512;
 
   /** An epoll instance, an eventfd, a timerfd and an io_uring. */
   private static final long DESCRIPTORS_PER_IO_THREAD = 4;

@@ -21,6 +21,7 @@ import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.PeerTls;
+import dev.currant.storage.io.TimeSlices;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -36,6 +37,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -113,12 +115,7 @@ public final class Node implements AutoCloseable {
               handbackFence);
       listenerWorkers =
           server.createListenerWorkers(
-              tls == null
-                  ? null
-                  : new ListenerTls(
-                      tls,
-                      credentialStore,
-                      openWorkers("currant-client-tls", resources.maxConnectionCount)));
+              tls == null ? null : new ListenerTls(tls, credentialStore, openHandshakeWorkers()));
       if (!credentials.fingerprints().isEmpty()) {
         var _ =
             openScheduler("currant-credentials")
@@ -178,6 +175,8 @@ public final class Node implements AutoCloseable {
           .reconnectWait()
           .recordStart(
               clock.getMonotonicNanos(), TimeUnit.NANOSECONDS.toMillis(clock.getWallNanos()));
+      DescriptorTable.reserveDescriptors(
+          resources.maxConnectionCount + ConnectionLimit.MIN_RESERVED_COUNT);
       portReservation.close().awaitUninterruptibly();
       ClientListener listener = new ClientListener(address, listenerWorkers);
       closeSteps.push(() -> server.drainConnections().join());
@@ -268,7 +267,24 @@ public final class Node implements AutoCloseable {
         () -> eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
   }
 
+  /** Clients' handshakes yield to reads. See journal/native-tls.md. */
+  private ExecutorService openHandshakeWorkers() {
+    ThreadFactory factory = new DefaultThreadFactory("currant-client-tls");
+    return openWorkers(
+        task ->
+            factory.newThread(
+                () -> {
+                  TimeSlices.lowerPriority();
+                  task.run();
+                }),
+        resources.maxConnectionCount);
+  }
+
   private ExecutorService openWorkers(String threadName, int queueLength) {
+    return openWorkers(new DefaultThreadFactory(threadName), queueLength);
+  }
+
+  private ExecutorService openWorkers(ThreadFactory threadFactory, int queueLength) {
     ThreadPoolExecutor workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -276,7 +292,7 @@ public final class Node implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(queueLength),
-            new DefaultThreadFactory(threadName));
+            threadFactory);
     closeSteps.push(workers::close);
     // At a thread limit, a later start would fail inside a request.
     workers.prestartAllCoreThreads();

@@ -20,6 +20,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Parameters;
 final class FleetCommand implements Callable<Integer> {
   private static final int LOAD_WINDOW_SIZE = 4096;
   private static final int GENERATOR_THREAD_COUNT = 2;
+  private static final int CONNECTING_THREAD_COUNT = 32;
 
   @Parameters(
       arity = "1..*",
@@ -71,10 +75,7 @@ final class FleetCommand implements Callable<Integer> {
     }
     for (int nearCacheMb : nearCacheSizesMb) {
       for (int clientCount : clientCounts) {
-        try (ClientFleet fleet = new ClientFleet(new ArrayList<>())) {
-          while (fleet.clients().size() < clientCount) {
-            fleet.clients().add(connectClient(addresses.getLast(), nearCacheMb, dataset));
-          }
+        try (ClientFleet fleet = connectFleet(clientCount, nearCacheMb, dataset)) {
           System.out.printf("%d clients, near caches of %d MiB: ", clientCount, nearCacheMb);
           measureFleet(fleet, writers, dataset);
         }
@@ -82,6 +83,19 @@ final class FleetCommand implements Callable<Integer> {
     }
     writers.forEach(StoreClient::close);
     return 0;
+  }
+
+  /** Concurrently, since each client waits for round trips to the other regions. */
+  private ClientFleet connectFleet(int clientCount, int nearCacheMb, Dataset dataset)
+      throws InterruptedException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
+      Callable<StoreClient> connector =
+          () -> connectClient(addresses.getLast(), nearCacheMb, dataset);
+      return new ClientFleet(
+          executor.invokeAll(Collections.nCopies(clientCount, connector)).stream()
+              .map(Future::resultNow)
+              .toList());
+    }
   }
 
   private void measureFleet(ClientFleet fleet, List<StoreClient> otherWriters, Dataset dataset)

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class ClientListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientListener.class);
   private static final long ACCEPT_RETRY_MILLIS = 100;
+
+  /** A new connection costs its thread 0.1 ms or more, for which the others' reads wait. */
+  private static final int MAX_ACCEPTS_PER_POLL = 4;
 
   /** Bounds the kernel memory of a client that does not read. */
   private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
@@ -42,6 +46,10 @@ public final class ClientListener implements AutoCloseable {
   public ClientListener(InetSocketAddress address, List<Worker> workers) throws IOException {
     serverChannel = Transport.createServerChannel();
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    serverChannel
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
     serverChannel.pipeline().addLast(createAcceptor(workers));
     Transport.bindChannel(serverChannel, workers.getFirst().thread().getEventLoop(), address);
   }
@@ -96,6 +104,7 @@ public final class ClientListener implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
+      workers.getFirst().thread().pollPacer.skipNextSleep();
       Worker worker = workers.get(nextWorkerIndex);
       ClientResources resources = worker.thread().resources;
       if (resources.connectionCount.get() >= resources.maxConnectionCount) {

@@ -31,7 +31,21 @@ public final class TimeSlices {
   private static final int SCHED_OTHER = 0;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
+  /** A third of the default weight, so that the thread still progresses on busy cores. */
+  private static final int LOW_PRIORITY_INCREMENT = 5;
+
   private TimeSlices() {}
+
+  /**
+   * Applies to the calling thread. Has no effect on other systems, where it would be the process.
+   */
+  public static void lowerPriority() {
+    if (NativeFunctions.IS_LINUX) {
+      NativeFunctions.callFunction(
+          NativeFunctions.findFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)),
+          LOW_PRIORITY_INCREMENT);
+    }
+  }
 
   /**
    * Applies to the calling thread, but not to the threads that it starts. Has no effect on other
