@@ -29,6 +29,8 @@ class SelectorThreadTest {
                 (InetSocketAddress) server.getLocalSocketAddress(),
                 (readable, writable) -> closeSockets()));
         server.accept().close();
+        assertThat(sockets.get(count).finishConnect()).isTrue();
+        sockets.get(count).updateInterest(/* hasOutput= */ true);
       }
       thread.startTask(new SingleIteration());
       thread.awaitStop();
