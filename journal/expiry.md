@@ -53,3 +53,8 @@ Now a TTL of a minute or more is first indexed at a time rounded down by up to h
 - **Text files.** New columns would change the header of every export, and would capture a catalog's own `type` column on import. The attributes are words in the existing `encoding` field, which an earlier importer refuses row by row.
 - **Backups** flag a row with attributes in its key length, so a backup of plain rows is unchanged.
 - **Near cache.** The final rewrite ends a row's lease like any change. In case a fault delays that, the client also drops the row after 7/8 of its remaining time, less 100 ms.
+
+## 5,000 expiries a second
+
+`scenarios/expiry.yaml` at 25474d29, with three voters and the load generator on six vCPUs of a busy Intel Xeon, one run: no request failed, and read p99 was 2.6 ms in each region. The hottest key expired every 3 s.
+The nodes used 2.1 cores, with 20,000 reads/s. An earlier run on three busy cores had failed half of its requests, which that CPU time explains. The run does not check the replies, or that the space is freed.
