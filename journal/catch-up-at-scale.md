@@ -112,3 +112,9 @@ At b619eda (seed 4007930018346843601, with every other core busy) the node was r
 
 **Open:** 7,745 items of region `c` failed with "session token belongs to another cluster". The test suite ran on the same host, and one of its nodes probably took the dead node's port. The client checks no
 cluster id when it reconnects, but every read and write carries a token with that id. So the calls failed explicitly, where they should have failed over.
+
+## With small values
+
+At 1ce29dd8, one run with seed 9501, on six vCPUs of a busy Intel Xeon: `c0` missed an import of 50 million rows, beside 30,000 reads/s and 3,000 writes/s. The catalog's values had 20 to 40 bytes.
+Its replica served after 24.7 s, and it was ready after 46.7 s, of which 20 were the wait for the cache. The worst 10-second read p99 was 5.8 and 6.0 ms at the donors, and 72.7 ms in `c`, against a limit of 72.
+The first two half seconds at the recovered node had 11 and 13 ms. Only the 156 writes in flight at the kill failed. The stall of bug 508 did not occur.

@@ -18,7 +18,7 @@ d354f7fa at 40,000 writes/s of 216 bytes, with the driver of `benchmarks/write-p
 
 ## Two trials
 
-35,000 writes/s on 2 million keys, three alternating runs, the mean of each run's last 18 s. Neither change had run the tests when this was written.
+35,000 writes/s on 2 million keys, three alternating runs, the mean of each run's last 18 s.
 
 | | µs per write | Of that, replica threads | Disk bytes per byte |
 | --- | --- | --- | --- |
@@ -27,7 +27,7 @@ d354f7fa at 40,000 writes/s of 216 bytes, with the driver of `benchmarks/write-p
 | And consecutive versions share a page of the map of entries | 50, 58, 60 | 32, 37, 38 | 4.1, 4.1, 4.1 |
 
 The first gain is overstated: such a load defers compaction until level 0 has 2 GiB, which these runs did not reach. The row writers and flushes alone saved about 6 µs. A restart would then replay up to 512 MiB of log instead of 128.
-The second gain is close to the noise.
+The second gain is close to the noise. Both are in use, with sorted files from 8 MB/s: at 4, a row would reach the index of deadlines too late.
 
 ## Compaction
 
@@ -64,3 +64,24 @@ Release 0.2.0 has the same RocksDB, and reads these files.
 ## Not built
 
 Each value crosses the network four times, since a peer's vote carries it to the other peer. Omitting it would nearly halve the packets. But a vote would then wait for the coordinator's stream, and one slow link would delay both of a voter's watermarks.
+
+Under a heavy load, a coordinator could put writes with one floor into a batch, which shares its entry, due time and records. By the profile that saves about 40% of the replica thread. But reads would wait for a batch's votes, and one overtaken row would fail the others.
+
+## Against release 0.2.0
+
+32 idle vCPUs of AMD EPYC, three alternating runs: `benchmarks/restart.sh`, and then `STEP_S=7 benchmarks/write-path/run.sh 30000,60000,100000,100000,150000,150000,450000`. Values are random letters.
+
+| | 0.2.0 | 1ce29dd8 |
+| --- | --- | --- |
+| Saved of 150,000 writes/s, in the second such step, thousands | 60, 87, 89 | 61, 62, 77 |
+| Its CPU time per write, µs | 103, 62, 58 | 71, 68, 57 |
+| Its read p99, ms | 79, 50, 57 | 1.8, 4.4, 2.5 |
+| Saved of 450,000, thousands | 61, 70, 99 | 63, 60, 73 |
+| Its read p99, ms | 116, 80, 207 | 21, 18, 16 |
+| `BUSY` in the first step, on new nodes | 0 | 0 |
+| Import of 5 million rows, thousands per second | 166, 188, 196 | **130, 133, 143** |
+| Restart with those rows, s | 11.0, 9.8, 8.9 | 12.7, 10.3, 9.6 |
+
+Reads now come first, but a write is no cheaper and a shard takes no more of them. A step that raises the load still had a read p99 of up to 62 ms.
+**The import is 29% slower, for a reason that is not isolated.** The suspects are the cache's symbol encoder, which took 1.5 µs per row of such letters while a cache filled, LZ4, and the pacing.
+A start on six cores took 45 to 50 CPU-seconds: 15 to fill the cache, 10 for the JIT compiler, and about 10 for the warm-up's traffic.
