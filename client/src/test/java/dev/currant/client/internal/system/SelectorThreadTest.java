@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,9 +29,10 @@ class SelectorThreadTest {
             thread.openSocket(
                 (InetSocketAddress) server.getLocalSocketAddress(),
                 (readable, writable) -> closeSockets()));
-        server.accept().close();
-        assertThat(sockets.get(count).finishConnect()).isTrue();
-        sockets.get(count).updateInterest(/* hasOutput= */ true);
+        // The selector reports a closed socket only if it has an error, such as this reset.
+        try (Socket accepted = server.accept()) {
+          accepted.setSoLinger(true, 0);
+        }
       }
       thread.startTask(new SingleIteration());
       thread.awaitStop();
