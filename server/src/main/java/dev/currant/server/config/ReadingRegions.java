@@ -88,11 +88,10 @@ public final class ReadingRegions {
           "region is '%s'; the reading regions are %s"
               .formatted(region, topology.readingRegions()));
     }
-    Topology changed = topology;
-    for (Node node : listNodes(topology, region)) {
-      changed = changed.putNode(node.withRemovedVersion(topology.topologyVersion() + 1));
-    }
-    return changed;
+    return topology.putNodes(
+        listNodes(topology, region).stream()
+            .map(node -> node.withRemovedVersion(topology.topologyVersion() + 1))
+            .toList());
   }
 
   /** Returns 1 for the position of a region's first copy, and 2 for that of its second. */

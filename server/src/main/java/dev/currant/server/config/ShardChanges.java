@@ -7,7 +7,9 @@ import dev.currant.server.config.Topology.SlotRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The changes of a {@link Topology} that alter its shards or its slot map. */
@@ -45,22 +47,26 @@ final class ShardChanges {
             state.ballot(), state.proposal(), step.number(), step.moves(), state.movedRanges()));
   }
 
-  static Topology completeMove(Topology topology, SlotMove move) {
+  /** Completes those of {@code moves} that are active. Each raises the version by 1. */
+  static Topology completeMoves(Topology topology, List<SlotMove> moves) {
     ReshardState state = topology.resharding();
-    List<SlotMove> activeMoves = new ArrayList<>(state.activeMoves());
-    if (!activeMoves.remove(move)) {
+    List<SlotMove> activeMoves = subtractMoves(state.activeMoves(), moves);
+    List<SlotMove> completedMoves = subtractMoves(state.activeMoves(), activeMoves);
+    if (completedMoves.isEmpty()) {
       return topology;
     }
     List<Shard> shards = new ArrayList<>(topology.shards());
-    for (int shardIndex : List.of(move.sourceShard(), move.destinationShard())) {
-      Shard shard = shards.get(shardIndex);
-      BitSet slots = SlotRange.buildSlotSet(shard.slots());
-      slots.xor(move.slots());
-      shards.set(shardIndex, new Shard(SlotRange.listRanges(slots), shard.addedStep()));
+    for (SlotMove move : completedMoves) {
+      for (int shardIndex : List.of(move.sourceShard(), move.destinationShard())) {
+        Shard shard = shards.get(shardIndex);
+        BitSet slots = SlotRange.buildSlotSet(shard.slots());
+        slots.xor(move.slots());
+        shards.set(shardIndex, new Shard(SlotRange.listRanges(slots), shard.addedStep()));
+      }
     }
     return new Topology(
         topology.clusterId(),
-        topology.topologyVersion() + 1,
+        topology.topologyVersion() + completedMoves.size(),
         topology.regions(),
         topology.readingRegions(),
         shards,
@@ -71,7 +77,11 @@ final class ShardChanges {
             state.proposal(),
             state.appliedStep(),
             activeMoves,
-            SlotMap.listMovedRanges(topology, move)));
+            SlotMap.listMovedRanges(topology, completedMoves)));
+  }
+
+  private static List<SlotMove> subtractMoves(List<SlotMove> moves, List<SlotMove> excludedMoves) {
+    return moves.stream().filter(Predicate.not(Set.copyOf(excludedMoves)::contains)).toList();
   }
 
   /** Returns {@code topology} with the steps, handoffs and registers that {@code other} knows. */
@@ -81,9 +91,9 @@ final class ShardChanges {
     if (otherState.appliedStep() > topology.resharding().appliedStep()) {
       merged = adoptShards(topology, other);
     } else if (otherState.appliedStep() == topology.resharding().appliedStep()) {
-      for (SlotMove move : topology.listActiveMoves()) {
-        merged = otherState.activeMoves().contains(move) ? merged : completeMove(merged, move);
-      }
+      merged =
+          completeMoves(
+              topology, subtractMoves(topology.listActiveMoves(), otherState.activeMoves()));
     }
     return merged
         .raiseRegisters(topology.resharding().ballot(), topology.resharding().proposal())

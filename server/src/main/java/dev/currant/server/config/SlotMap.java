@@ -80,13 +80,15 @@ public final class SlotMap {
     return initialOwners;
   }
 
-  /** Returns {@link ReshardState#movedRanges} as it is once {@code move} is complete. */
-  static List<MovedRange> listMovedRanges(Topology topology, SlotMove move) {
+  /** Returns {@link ReshardState#movedRanges} as it is once {@code moves} are complete. */
+  static List<MovedRange> listMovedRanges(Topology topology, List<SlotMove> moves) {
     SlotMap map = new SlotMap(topology);
-    for (int slot : move.slots().stream().toArray()) {
-      map.previousEpochs[slot] = map.epochs[slot];
-      map.epochs[slot] = move.epoch();
-      map.previousOwners[slot] = move.sourceShard();
+    for (SlotMove move : moves) {
+      for (int slot : move.slots().stream().toArray()) {
+        map.previousEpochs[slot] = map.epochs[slot];
+        map.epochs[slot] = move.epoch();
+        map.previousOwners[slot] = move.sourceShard();
+      }
     }
     List<MovedRange> ranges = new ArrayList<>();
     int first = 0;

@@ -54,6 +54,9 @@ public record Topology(
     }
   }
 
+  /** Equal for all nodes that cannot be in a topology together. */
+  private record MemberKey(int shard, int memberId) {}
+
   /** An inclusive range of slots. */
   public record SlotRange(int first, int last) {
     public static BitSet buildSlotSet(List<SlotRange> ranges) {
@@ -245,6 +248,11 @@ public record Topology(
     return listAllNodes().stream().filter(node -> node.shard() == shardIndex).toList();
   }
 
+  /** Returns {@link #listMembers} of every shard by its index, in one pass over the nodes. */
+  public Map<Integer, List<Node>> groupMembersByShard() {
+    return listAllNodes().stream().collect(Collectors.groupingBy(Node::shard));
+  }
+
   /** Returns the number of a node within its shard. A voter's is the index of its region. */
   public int getMemberId(Node node) {
     return computeMemberId(regions, node.getPosition());
@@ -257,10 +265,13 @@ public record Topology(
         : (1 + MAX_COPY_INDEX) * regions.size() + position.copyIndex() - 1;
   }
 
-  /** Returns whether {@code node} and a node at {@code position} would be the same member. */
-  private boolean occupiesPosition(Node node, Position position) {
-    return node.shard() == position.shard()
-        && getMemberId(node) == computeMemberId(regions, position);
+  private MemberKey createMemberKey(Position position) {
+    return new MemberKey(position.shard(), computeMemberId(regions, position));
+  }
+
+  private Map<MemberKey, Node> indexEntries(Stream<Node> entries) {
+    return entries.collect(
+        Collectors.toMap(node -> createMemberKey(node.getPosition()), node -> node));
   }
 
   public boolean hasVoters(String region) {
@@ -328,8 +339,9 @@ public record Topology(
    * or null.
    */
   public @Nullable Node findEntry(Position position) {
+    MemberKey key = createMemberKey(position);
     return streamEntries()
-        .filter(node -> occupiesPosition(node, position))
+        .filter(node -> createMemberKey(node.getPosition()).equals(key))
         .findFirst()
         .orElse(null);
   }
@@ -435,7 +447,7 @@ public record Topology(
 
   /** Gives the slots of {@code move} to its destination, if that move is active. */
   public Topology completeMove(SlotMove move) {
-    return ShardChanges.completeMove(this, move);
+    return ShardChanges.completeMoves(this, List.of(move));
   }
 
   /** See {@link ReshardState#raiseRegisters}. */
@@ -456,17 +468,28 @@ public record Topology(
 
   /** Returns this topology with {@code entry} instead of any other at its position. */
   public Topology putNode(Node entry) {
-    Predicate<Node> isReplaced = node -> occupiesPosition(node, entry.getPosition());
+    return putNodes(List.of(entry));
+  }
+
+  /** As {@link #putNode} for {@code entries} at distinct positions, but validates only once. */
+  Topology putNodes(List<Node> entries) {
+    if (entries.isEmpty()) {
+      return this;
+    }
+    Map<MemberKey, Node> entriesByKey = indexEntries(entries.stream());
     return new Topology(
         clusterId,
-        Math.max(topologyVersion, entry.getChangeVersion()),
+        entries.stream().mapToLong(Node::getChangeVersion).reduce(topologyVersion, Math::max),
         regions,
         readingRegions,
         shards,
-        nodes.stream().map(node -> isReplaced.test(node) ? entry : node).toList(),
+        nodes.stream()
+            .map(node -> entriesByKey.getOrDefault(createMemberKey(node.getPosition()), node))
+            .toList(),
         Stream.concat(
-                readReplicaEntries.stream().filter(isReplaced.negate()),
-                Stream.of(entry).filter(Node::isReadReplica))
+                readReplicaEntries.stream()
+                    .filter(node -> !entriesByKey.containsKey(createMemberKey(node.getPosition()))),
+                entries.stream().filter(Node::isReadReplica))
             .toList(),
         resharding);
   }
@@ -516,15 +539,17 @@ public record Topology(
     }
     Topology merged =
         ShardChanges.mergeResharding(declareReadingRegions(other.readingRegions), other);
+    Map<MemberKey, Node> counterparts = indexEntries(merged.streamEntries());
+    List<Node> laterEntries = new ArrayList<>();
     for (Node node : other.listChangedEntries()) {
-      Node counterpart = merged.findEntry(node.getPosition());
+      Node counterpart = counterparts.get(createMemberKey(node.getPosition()));
       if (nodeFilter.test(node)
           && merged.hasSameShard(other, node.shard())
           && (counterpart == null || CHANGE_ORDER.compare(node, counterpart) > 0)) {
-        merged = merged.putNode(node);
+        laterEntries.add(node);
       }
     }
-    return merged;
+    return merged.putNodes(laterEntries);
   }
 
   /** Returns a table from each slot to the index of its shard. */

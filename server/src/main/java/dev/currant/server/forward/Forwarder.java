@@ -55,8 +55,10 @@ public final class Forwarder {
   }
 
   public synchronized void updateTargets(NodeConfig config) {
+    Map<Integer, List<Topology.Node>> membersByShard = config.getTopology().groupMembersByShard();
     for (int shardIndex = 0; shardIndex < routers.size(); shardIndex++) {
-      routers.get(shardIndex).updateTargets(selectTargets(config, shardIndex));
+      List<Topology.Node> members = membersByShard.getOrDefault(shardIndex, List.of());
+      routers.get(shardIndex).updateTargets(selectTargets(config, members));
     }
     addRouters(config);
     routing = new SlotRouting(config);
@@ -78,10 +80,12 @@ public final class Forwarder {
   private void addRouters(NodeConfig config) {
     String clusterId = config.getTopology().clusterId();
     String region = config.getNode().region();
+    Map<Integer, List<Topology.Node>> membersByShard = config.getTopology().groupMembersByShard();
     for (int shardIndex = routers.size();
         shardIndex < config.getTopology().shards().size();
         shardIndex++) {
-      Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
+      Map<Integer, Topology.Node> targets =
+          selectTargets(config, membersByShard.getOrDefault(shardIndex, List.of()));
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
       routers.add(
           new ShardForwarder(
@@ -156,12 +160,13 @@ public final class Forwarder {
   }
 
   /**
-   * Returns the voters and this region's read replicas by member id. A read replica includes
-   * itself, for the monotonic reads that fall back to a quorum.
+   * Returns the voters and this region's read replicas among {@code members}, by member id. A read
+   * replica includes itself, for the monotonic reads that fall back to a quorum.
    */
-  private static Map<Integer, Topology.Node> selectTargets(NodeConfig config, int shardIndex) {
+  private static Map<Integer, Topology.Node> selectTargets(
+      NodeConfig config, List<Topology.Node> members) {
     Topology.Node localNode = config.getNode();
-    return config.getTopology().listMembers(shardIndex).stream()
+    return members.stream()
         .filter(
             node ->
                 node.isReadReplica()

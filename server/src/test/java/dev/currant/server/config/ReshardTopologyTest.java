@@ -113,6 +113,14 @@ class ReshardTopologyTest {
   }
 
   @Test
+  void mergeOfSeveralChangesEqualsTheChangesOneAtATime() {
+    Topology expected = MOVED.putNode(createNode("a1.v6", 1, 6)).putNode(createNode("a3.v7", 3, 7));
+
+    assertThat(MOVING.mergeChanges(MOVED)).isEqualTo(MOVED);
+    assertThat(MOVING.mergeChanges(expected)).isEqualTo(expected);
+  }
+
+  @Test
   void refusesInvalidSteps() {
     assertThatThrownBy(() -> applyNextStep(MOVING, 4, List.of()))
         .hasMessage("step 3 cannot start before step 2 is finished");
