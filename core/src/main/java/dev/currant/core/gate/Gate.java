@@ -118,6 +118,8 @@ public final class Gate {
     reachability.updateState(nowNanos);
     if (local.getState() == ReplicaState.SERVING) {
       local.commitClocks.addCheckpointIfDue(nowNanos);
+    } else if (local.getState() == ReplicaState.RECOVERING) {
+      local.commitClocks.restoreCheckpoint();
     }
     if (local.config.usesDueTimes()) {
       dueClockUpdater.updateClock(nowNanos);

@@ -44,6 +44,7 @@ public final class CommitClocks implements SlotCopies.ImportListener {
   }
 
   private final LocalReplica local;
+  private final long isolationClock;
 
   /** Oldest first. Each one covers the rows that its predecessor covers. */
   private volatile Checkpoint[] checkpoints = NO_CHECKPOINTS;
@@ -57,8 +58,17 @@ public final class CommitClocks implements SlotCopies.ImportListener {
   CommitClocks(LocalReplica local, long isolationClock) {
     this.local = local;
     this.diskMarked = isolationClock != 0;
-    if (diskMarked) {
-      addCheckpoint(isolationClock);
+    this.isolationClock = isolationClock;
+  }
+
+  /** Call this while the replica recovers. The start replaces the slot view, but changes no row. */
+  public void restoreCheckpoint() {
+    if (diskMarked && findLatestCommitClock() == CURRENT_CLOCK) {
+      synchronized (this) {
+        if (diskMarked) {
+          addCheckpoint(isolationClock);
+        }
+      }
     }
   }
 

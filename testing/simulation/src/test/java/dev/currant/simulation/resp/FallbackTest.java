@@ -8,6 +8,7 @@ import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -124,15 +125,18 @@ final class FallbackTest {
     runUntil(6000);
     RespValue reply = sendTagged(servers.connectTo(0, FAR_VOTER), 8, "CGET", key, "FALLBACK", "5");
 
+    List<String> tokens = new ArrayList<>();
     for (long timeMillis : new long[] {8500, 10_500}) {
       runUntil(timeMillis);
       RespConnection reader = servers.connectTo(0, FAR_VOTER);
       reply =
           sendTagged(reader, 8, "CGET", key, "FALLBACK", "5", "SESSION", getToken(reply), "LOCAL");
       assertAnswer(reply, "old", "fallback");
+      tokens.add(getToken(reply));
       assertThat(sendTagged(reader, 8, "CGET", key, "LOCAL").getErrorName())
           .isEqualTo("UNAVAILABLE");
     }
+    assertThat(tokens.getLast()).as("the token stays at the cut").isEqualTo(tokens.getFirst());
   }
 
   /** The last one crashes before the cut, with rows that it may have returned but not flushed. */
