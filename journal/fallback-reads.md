@@ -41,3 +41,19 @@ A restarted voter cannot recover without a peer. Answering from its disk is safe
 | **A mark that says: nothing has changed since the last flush** | Chosen. It is set after 0.5 s without any voter, and removed by one store to mapped memory before anything changes. It shares the lifetime of the proof of completeness. |
 
 The mark is a second file, because 0.2.0 resets a marker of another size, and it needs feature level 2, because 0.2.0 would not remove it. The restarted voter's shard time lags by its downtime, so it judges deadlines by its wall clock too.
+
+On real processes, a voter that was killed in a cut answered its session again 14 s later, most of which was its warm-up. That run showed that its tokens advanced with its clock: the start replaces the slot view, which invalidated the stored checkpoint. It is now restored during the recovery.
+
+## Measurements
+
+One shard on 3 shared cores, 9,000 `FALLBACK 5` and 6,000 default reads/s over three regions, 1,500 writes/s, cuts of 15 and 55 s. One run each; the second build also has other changes, and caught up sooner.
+
+| `FALLBACK` reads in the isolated region | Without `RemoteAnswers` and the early tracker | With them |
+|---|---|---|
+| Failed | 0 | 0 of 113,805 |
+| Worst half-second p99 after the first cut, ms | 412 | 18 |
+| After the second | 237 | 5.4 |
+
+Both runs missed `isolated_read_p99_ms`; the second with 27 ms in region `a`. In the first, the JIT compilers filled the three cores at the first restore. With read replicas, these cores were overloaded for 6 s at the restore, and reads failed in every region. No run had a cut of ten minutes, or the peak rate.
+
+Switching off the tracker's hold, the restored checkpoint or the wall-clock check of deadlines fails a test. Switching off `RemoteAnswers`, or the referral of a new row to the voter, fails none of the tests written for them.

@@ -31,11 +31,14 @@ public final class CalibrationBenchmark {
 
   private CalibrationBenchmark() {}
 
-  /** The arguments are seeds. */
+  /** The arguments are {@code calibration} or {@code held-back}, and then seeds. */
   public static void main(String[] arguments) {
     printReport(
-        Stream.concat(TrafficShape.DEVELOPMENT_SHAPES.stream(), Stream.of(FREQUENT_SALES)).toList(),
-        Arrays.stream(arguments).map(Long::valueOf).toList());
+        arguments[0].equals("held-back")
+            ? TrafficShape.HELD_BACK_SHAPES
+            : Stream.concat(TrafficShape.DEVELOPMENT_SHAPES.stream(), Stream.of(FREQUENT_SALES))
+                .toList(),
+        Arrays.stream(arguments).skip(1).map(Long::valueOf).toList());
   }
 
   public static void printReport(List<TrafficShape> shapes, List<Long> seeds) {
