@@ -122,8 +122,7 @@ final class KeyCommands {
         session.hasRequestedLease = true;
         optionParser.parseOptions(session, 1, false);
         session.cachesAttributes = settings.maxReplyValueBytes != RequestSettings.NO_MAX_VALUE;
-        LeaseCommand.executeLease(
-            session, dispatcher.shard.getServingView(), settings.options, writer);
+        LeaseCommand.executeLease(session, dispatcher.shard, settings.options, writer);
         return null;
       }
       case GENERATION -> {

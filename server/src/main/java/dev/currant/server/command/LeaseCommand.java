@@ -1,29 +1,31 @@
 package dev.currant.server.command;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.LocalShard;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Answers {@code LEASE}, which never waits and is never forwarded. */
 final class LeaseCommand {
   private LeaseCommand() {}
 
   static void executeLease(
-      ClientSession session,
-      @Nullable LocalReplicaView replica,
-      RequestOptions options,
-      RespWriter writer) {
+      ClientSession session, LocalShard shard, RequestOptions options, RespWriter writer) {
+    LocalReplicaView replica = shard.getServingView();
     if (replica == null) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the replica is not serving");
     }
     LeaseGrant grant = replica.reader().grantLease(session.leaseCursor, options);
+    // A cache that is told no deadlines would return a row after its expiry, which is no change.
+    boolean mayMissExpiry =
+        !session.cachesAttributes && shard.hasFeatureLevel(FeatureLevel.RELEASE_0_3);
     writer.writeArrayHeader(6);
     writer.writeInteger(grant.continuous() ? 1 : 0);
-    writer.writeInteger(grant.durationNanos());
+    writer.writeInteger(mayMissExpiry ? 0 : grant.durationNanos());
     writer.writeVersion(grant.coveredClock());
     writer.writeBulk(LeaseGrant.encodeHashes(grant.changedHashes()));
     writer.writeBulk(LeaseGrant.encodeHashes(grant.excludedHashes()));

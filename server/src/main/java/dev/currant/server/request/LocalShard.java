@@ -133,7 +133,7 @@ public final class LocalShard {
     return laggingReadReplica;
   }
 
-  boolean hasFeatureLevel(int level) {
+  public boolean hasFeatureLevel(int level) {
     return supervisor.getFeatureLevel().isAtLeast(level);
   }
 
