@@ -118,6 +118,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Hot keys, slow commands and large replies](diagnosis.md)
 - [Moving slots between shards](slot-moves.md)
 - [Resharding: the slot map, the command and the clients](resharding.md)
+- [What a topology change costs a node at 300 shards](three-hundred-shards.md)
 
 ## Bugs
 
