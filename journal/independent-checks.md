@@ -159,6 +159,26 @@ Testers compared the changed tests with their earlier forms by reading. These we
 The last reviewer found 84, 85 and 88 restored, 87 up to open bug 10, and 86 but for a gap that was closed afterwards. 82 and 83 are not.
 81's strict check stays out, since it fails a correct history. Both planted-bug runners accepted too many kinds of failure; they were tightened, but not run again.
 
+## `FALLBACK`, named users, rotation and reading regions, at e54f8bf6
+
+One tester used the archive on two cores, and found no broken promise.
+
+| Area | Tried without a find |
+| --- | --- |
+| Cuts | Two recorded runs with three voters, a read replica and a reading region: 467,000 reads and 8,400 writes, by RESP and by Java clients with and without a near cache. Tokens moved between copies, regions and clients. The faults were cuts, one-way cuts, pauses, restarts during a cut, a second cut during the slow catch-up of such a voter, and the removal of a reading region that was cut off. The checker covered values, sessions, proven answers and the order of reads at confidence 1. It reported versions that had been changed in a copy of one history. |
+| Named users | 23 commands at a voter and in a reading region. 60 writes of cached keys, with escaped, exact and long patterns. Patterns that narrow and widen. Export and backup. An import that was refused twice, and resumed with all 40,000 rows once permitted. |
+| Rotation | Passwords, the authority and the cluster secret: a reshard after `add`, a kill after `switch`, and `--force` with a node down. An overwritten password. |
+
+**A missing key's confidence was too high.** Those runs created 200 keys at random while reading them, and the first cut came 8 s after the first write. No promise covers these answers, which have the path `fallback` and a confidence from 0.9 to below 1:
+
+| Answer | Count | Mean confidence | Share that was current |
+| --- | --- | --- | --- |
+| A key that had been written | 7,363; 4,891 | 0.988; 0.985 | 0.999; 0.999 |
+| A key that had never been written | 1,585; 1,978 | 0.981; 0.958 | **0.821; 0.615** |
+
+The cause was not confirmed. Not tried: cuts during a slot move or a purge, a restart during a cut on an old disk, and one's own certificates.
+One lead comes from reading: `RemoteAnswers` keeps a row even if its session's imported token hides the reply's clock, in which case the near cache does not. Another session that gets the row could then export a token that does not cover it.
+
 ## Untried leads
 
 All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried, and others became bugs 280, 342 to 344, 350, 380, 392 and 394.
