@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.simulation.runtime.RandomValues;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.List;
@@ -136,7 +137,7 @@ class ConditionalWriteTest {
 
     shard.changeLinksTo(2, link -> link.cutCount++);
     shard.runFor(600);
-    shard.writeKey(1, new byte[2 * scenario.streamBufferBytes]);
+    shard.writeKey(1, RandomValues.createValue(2 * scenario.streamBufferBytes, 2));
     shard.changeLinksTo(2, link -> link.cutCount--);
     shard.changeLinksFrom(2, link -> link.extraDelayNanos = 0);
 

@@ -163,7 +163,7 @@ class LostStreamReadTest {
   }
 
   private CompletableFuture<ReadResult> startReadAfterHealing() {
-    shard.writeKey(1, new byte[2 * STREAM_BUFFER_BYTES]);
+    shard.writeKey(1, RandomValues.createValue(2 * STREAM_BUFFER_BYTES, 2));
     shard.runFor(200);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);
     shard.runFor(200);

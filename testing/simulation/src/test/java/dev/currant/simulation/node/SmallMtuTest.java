@@ -44,7 +44,7 @@ class SmallMtuTest {
     shard.pauseCatchUp(READ_REPLICA, 10_000);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
     long version = shard.writeKey(0, RandomValues.createValue(valueBytes, 1));
-    shard.writeKey(1, new byte[2 * STREAM_BUFFER_BYTES]);
+    shard.writeKey(1, RandomValues.createValue(2 * STREAM_BUFFER_BYTES, 2));
     shard.runFor(200);
     shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);
     shard.runFor(200);
