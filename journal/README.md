@@ -127,6 +127,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [A check of generations and job records](check-of-generations-and-job-records.md)
 - [Independent checks, and untried leads](independent-checks.md)
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)
+- [A check of compression, TLS, expiry and the rolling upgrade](check-of-compression-and-upgrades.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
 - [Contradictions between the documents](contradictions.md)
 - [What the fixes cost together](cost-of-fixes.md)

@@ -219,3 +219,42 @@ A model that wrote none of these exemptions reviewed them, and tightened five. W
 
 `ExpiryCheck` now judges a deadline that is not final by the nodes' deadline clocks, and a final one by the shard's time, as [bug 901](bug-901-corrected-wall-clocks-shift-expiry.md) requires.
 It takes those clocks from the product, so only `CorrectedClockExpiryTest` and the promise check compare them with the true time. The author of that change wrote this paragraph.
+
+## Deadline clocks, compression, `FALLBACK` and the client's failover
+
+A model that wrote none of these changes reviewed their diffs, and ran only what is stated.
+
+### `ExpiryCheck` (`53c892e1`, `d3564f7f`)
+
+**Verdict: weaker, and more than bug 901 requires.** The check now takes both the deadline clocks and a final row's lead from the product, so it no longer sees an error in either.
+Before, the deadline was compared with the shard's time, which the expiry code does not set. Three planted bugs, on the first seeds with at least four expiring keys:
+
+| Planted bug | Seeds that fail | `CorrectedClockExpiryTest` |
+| --- | --- | --- |
+| Reads take a final deadline as 100 ms earlier | 3 of 6 | Not run |
+| The sequencer stores a lead that is 100 ms too low, which looks the same to a client | 0 of 16 | Fails |
+| The deadline clock is 300 ms ahead | 0 of 6 | Fails |
+
+So a constant error is caught, but one that needs a fault, such as [bug 1151](bug-1151-unmeasured-links-shift-expiry.md), passes the seeds.
+The check also keeps the highest deadline clock so far, so one forward step excuses early expiries until the time has caught up. `d3564f7f` adds a third sample to a minimum, which is slightly weaker, and justified because that clock can step back.
+To restore it, compare the deadline clocks and stored leads with the true time in every run in which most wall clocks are correct. That is not done.
+
+### Other changes
+
+| Change | Verdict |
+| --- | --- |
+| `d278154d`: tests of streams use values that do not compress | As strict where it was applied, but **two tests had lost their trigger**. They overflow a stream with 128 KiB of zeros, and a trace showed no overflow in `newStreamRepeatsTheConflictOfAVote` and `readDoesNotWaitForAPendingEntryBelowTheVisibleRow`. They and `SmallMtuTest` now use random bytes, overflow again, and pass. Other tests were only searched for such values. |
+| `fdaf4e81`, `f6aeddb0`: tests of disks use such values | As strict. No limit changed. |
+| `f0c3972e`: `overloadMakesNoReadWait` offers four windows | Stricter: more load under the same limits. `OldSlotMapVoteTest` moves about half of the slots in its overflow case, including those of its keys, and is as strict. |
+| `0b291f0a`: `RedundancyTest` runs at level 1 | As strict for that level. `WindowParityTest` has limits of its own for level 2, which were not compared with these. |
+| `3fb36330`: `ExpirySessionTest`, and one set of reads per deadline | Stricter: any violation fails it. The workload loses only repeats for one deadline. |
+| `a7c7ff5b`: `MassExpiryTest` replaces a script | As strict about the cause, since no request may fail. It no longer runs `backup` or the server's scan. |
+| `0298dafa`: a cancelled write gets the margin of `UNKNOWN` | Weaker, and justified: the client documents that wait. It also covers a cancelled write that was not waiting. |
+| `8b4534a9`: `RegionFailoverTest` | Weaker in one limit, 450 trials instead of 400 and not counting the first 220 reads, for an intended change. Its time of return is bounded more tightly. |
+| `bcd96dd8`: `SendCoalescerTest` | As strict. Its expected values are unchanged, and new cases cover shorter delays. |
+| `6b3c32a8`: `ErrorBudgetTest` uses the last voter | As strict. |
+| `0ae2201a`: `DEADLINE` for overdue rows | Weaker. The section above has narrowed one exemption, and the other is bug 970. |
+| `15cdbaf3`: the seeds send `FALLBACK` | As strict for other reads, of which a third of the seeds send 30% fewer. Only a read that asked for a fallback and got one is exempt. With servers, such a read is checked as confidence 0 even if it states more, which replaces reads that were no stricter. |
+| `eee0663b`: `ExcludedSurvivorTest` erases both disks first | As strict. The assertion is unchanged, and the earlier order let a voter with its rows answer. |
+| `70d1f0f8`: `UpdateCommandsTest` warms up | As strict as before `af7b979c`, whose resends it removes. It no longer meets cold code. |
+| `94044c7b`, `1b216414`: narrower exemptions | Stricter by their descriptions; their diffs were not reviewed again. |
