@@ -83,3 +83,15 @@ Under the write-heavy mix, the replica threads are now the largest part, at 0.63
 
 `benchmarks/comparison/run compare valkey --keys 2000000 --distributions UNIFORM --duration-s 2 --warm-up-s 36`, on 12 cores of a busy machine, gave 1.19 times Valkey for `MGET`, 1.06 for pipelines and 0.94 for `GET`.
 Against replicated Valkey it gave 1.23, 1.38 and 1.13. Single runs varied by up to 60%. Pacing does nothing at saturation, so those targets stay missed.
+
+## Pacing only unbatched traffic
+
+Pacing had become the largest fixed delay of a read. Two nodes on one core of an Intel Xeon, 16 TLS connections, single `GET`s in open loop; medians of three alternating runs of 1 s. The unpaced node had compressed rows.
+
+| Reads/s | Cores, paced / not | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 3,000 | 0.11 / 0.15 | 0.77 / 0.11 | 1.40 / 0.26 |
+| 6,000 | 0.14 / 0.20 | 0.79 / 0.07 | 1.42 / 0.23 |
+| 12,000 | 0.18 / 0.26 | 0.79 / 0.04 | 1.43 / 0.22 |
+
+So pacing now starts at 5 polls per interval instead of 1.5, which is about 4,500 a second. The effect on the CPU time of a whole mix was not measured.

@@ -7,7 +7,9 @@ package dev.currant.server.io;
  * I/O thread. See journal/poll-pacing.md.
  */
 final class PollPacer {
-  private static final double MIN_POLLS_PER_INTERVAL = 1.5;
+  /** Below this, pacing saves under 0.07 cores, and adds 1.2 ms to the p99 of reads. */
+  private static final double MIN_POLLS_PER_INTERVAL = 5;
+
   private static final double MIN_RATE_RATIO = 0.85;
 
   /** How far the commands may lag behind the minimum rate, which covers random arrivals. */

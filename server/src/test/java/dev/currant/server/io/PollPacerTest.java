@@ -17,7 +17,7 @@ final class PollPacerTest {
   private static final long RUN_NANOS = 30 * SECOND;
 
   @ParameterizedTest
-  @ValueSource(ints = {5_000, 20_000})
+  @ValueSource(ints = {10_000, 20_000})
   void independentArrivalsShareOnePollPerInterval(int commandsPerSecond) {
     ThreadModel thread = new ThreadModel(INTERVAL_NANOS).runOpenLoop(commandsPerSecond);
     assertThat(thread.pollCount).isLessThan(3 * RUN_NANOS / INTERVAL_NANOS / 2);
@@ -25,7 +25,7 @@ final class PollPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"700000, 1000", "0, 20000"})
+  @CsvSource({"700000, 1000", "700000, 4000", "0, 20000"})
   void lowRateOrZeroIntervalCausesNoSleep(long intervalNanos, int commandsPerSecond) {
     assertThat(new ThreadModel(intervalNanos).runOpenLoop(commandsPerSecond).sleepCount).isZero();
   }
