@@ -46,3 +46,21 @@ Each variant had a class loader of its own in one JVM, with 3 million rows, and 
 
 Loads that run ahead were expected to hide behind the work on earlier rows. They block retirement instead, and overlap only with their own record's.
 Passing the hash would gain 1% of an item, and cross three interfaces; it was not kept.
+
+## Result
+
+At 8b8b9d9e, 13 turns: thousands of items per CPU-second, with the range. The node with packages had `poll_interval_ms=0`, which a saturated thread does not use.
+
+| Request | Valkey, random | Random | Packages, compressed |
+| --- | --- | --- | --- |
+| `MGET` of 20 | 889 (837 to 989) | 1,083 (1,000 to 1,194) | 933 (832 to 1,465) |
+| Pipeline of 16 | 670 (557 to 846) | 810 (653 to 1,154) | 725 (600 to 1,043) |
+| `GET` | 114 (103 to 122) | 121 (117 to 132) | 120 (106 to 138) |
+| `MGET` of 20, TLS | 741 (696 to 862) | 929 (852 to 1,070) | 809 (761 to 1,061) |
+| Pipeline of 16, TLS | 512 (485 to 678) | 675 (611 to 786) | 657 (548 to 839) |
+| `GET`, TLS | 97 (71 to 112) | 106 (86 to 134) | 101 (91 to 130) |
+
+Every target is missed. At the start, five turns gave 1.18, 1.34 and 0.92 of Valkey for the first three rows of random values, so plaintext pages and pipelines show no gain within this noise. Several ratios are below those measured directly after their change; the gate gained other work meanwhile, and that was not separated from noise.
+An item takes about 920 ns against a floor of 510. A node of three beside 1,000 writes/s was not measured: the one run of `benchmarks/read-cost/run valkey` failed on a port conflict, and its correction has not been run.
+
+Leads: check the gate once for a page, since most of its tests do not depend on the key; keep the most read rows uncompressed; multishot receives in place of `epoll` for single reads.
