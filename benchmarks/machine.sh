@@ -3,6 +3,8 @@
 # See docs/distributed-benchmark.md.
 #
 #   machine.sh tune                     Sets the kernel parameters of docs/deployment.md. Needs root.
+#   machine.sh poll-while-idle          Keeps idle virtual CPUs running, and takes a quarter of them
+#                                       offline. See docs/scale.md. Needs root; run it after tune.
 #   machine.sh start-nodes              Starts this machine's nodes in the background.
 #                                       The hub then runs `cluster init`.
 #   machine.sh check-network [OPTION]   Runs `currant check-network`, as a responder or a client.
@@ -40,6 +42,16 @@ tune_kernel() {
   done
 }
 
+poll_while_idle() {
+  local parameters=/sys/module/haltpoll/parameters cpu_count cpu_index
+  echo 20000000 | tee $parameters/guest_halt_poll_{ns,grow_start} >/dev/null
+  echo N >$parameters/guest_halt_poll_allow_shrink
+  cpu_count=$(nproc --all)
+  for ((cpu_index = cpu_count - cpu_count / 4; cpu_index < cpu_count; cpu_index++)); do
+    echo 0 >/sys/devices/system/cpu/cpu$cpu_index/online
+  done
+}
+
 start_nodes() {
   local node_id
   for node_id in $node_ids; do
@@ -73,11 +85,12 @@ run_bench() {
 
 case ${1:-} in
   tune) tune_kernel ;;
+  poll-while-idle) poll_while_idle ;;
   start-nodes) start_nodes ;;
   check-network) check_network "${@:2}" ;;
   bench) run_bench "${@:2}" ;;
   *)
-    echo "usage: $0 tune | start-nodes | check-network [OPTION...] | bench NAME SCENARIO [OPTION...]" >&2
+    echo "usage: $0 tune | poll-while-idle | start-nodes | check-network [OPTION...] | bench NAME SCENARIO [OPTION...]" >&2
     exit 2
     ;;
 esac

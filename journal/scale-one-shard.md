@@ -41,3 +41,44 @@ That run therefore says nothing about the staleness of plain reads.
 ## Second rehearsal
 The questions: do the fixes of those four causes and of bug 1110 hold on separate machines, and what is left of the tail? Questions 2 and 3 are still open.
 The rule, fixed before the start: each region starts three node machines and six client machines, and keeps the two and four with the least steal time in one `check-network`. Nothing is exchanged afterwards.
+
+The nodes ran 6bc14ed9 with the first rehearsal's settings, and from run 5 on the clients ran b12e1bc0. Of the kept clients, the bare network had p99 7.7 to 15 ms in `a`, 5.7 to 9.3 in `b` and 14.5 to 16.5 in `c`.
+The load took 603 s. A voter now sent **11,000 packets/s instead of 31,000 to 39,000**. One read replica still looped through snapshots until its disk was erased ([bug 1110](bug-1110-load-overruns-read-replicas.md)).
+It then served after 94 s, and had a full cache 140 s later. All six checks held in each run that ended.
+
+| run | idle CPUs | read p99 in a / b / c, ms | worst client: cores of steal, p99 | failed requests |
+| --- | --- | --- | --- | --- |
+| 1, after the load, without `b`'s read replica | halt | 110 / 25 / 73 | 2.2, 122 | 14% of the writes in `a` and `b` |
+| 2 | halt | 50 / 13 / 86 | 2.2, 103 | None after the warm-up |
+| 3, faults | halt | | | Three clients closed themselves: [bug 1111](bug-1111-closed-socket-ends-the-client.md) |
+| 4, while `a0` filled its cache | poll | 31 / 7.7 / 14 | 0.26, 20 | 2% of the writes in `a` and `b` |
+| 5 | halt | 65 / 34 / 54 | 2.1, 66 | 9% of the writes |
+| 6 | poll | 389 / 94 / 10.0 | 0.20, 17 | 311 reads and 0.6% of the writes; see 1113 below |
+| 7, outside its faults: a tenth plain, and the sale | poll | **9.2 / 7.4 / 13.8** | 0.27 | No read of the Java client |
+| 8, twice the rates | poll | 32 / 6.7 / 22 | 0.20, 31 | 17% of the writes, and 2% of all requests in the warm-up |
+
+In run 2, the two clients with under 0.1 cores of steal time had 4.4 and 5.3 ms. Before run 7, the bare network had 7.3 to 9.3, 5.5 to 6.6 and 5.9 to 13.6 ms.
+In run 7 the start of the sale no longer showed, and updates had p50 228 / 216 / 260 ms. The frozen voter's region had p99 14.3 ms, and the killed voter's 64.5.
+Plain reads had 10.0 and 26 ms in `a` and `b`, and 266 to 297 ms in the other regions while `a0` was down. In `c`, 9% of them timed out outside the declared faults. That they followed the freeze is a guess: the report does not say when.
+
+At twice the rates, write admission saturates first. The voters' replica threads were 69 to 86% busy, and over half of each node's six running cores were idle.
+
+### Steal time is the wait of a halted CPU
+The clients used under one core, and lost up to 2.2 to steal time. A C program showed why. Steal time in hundredths of a core, two turns of 6 s each:
+
+| machine | three threads that sleep for 0.1 ms | three threads that spin |
+| --- | --- | --- |
+| The worst | 122, 124 | 19, 24 |
+| The next | 79, 88 | 9, 10 |
+| The third | 80, 46 | 6, 0 |
+
+So the host is slow to run a CPU that has halted, and rarely preempts one that runs. [Earlier trials](tail-latency.md) of polling had failed, probably because they polled on every CPU, which with the hypervisor's own threads exceeds the guest's quota.
+`machine.sh poll-while-idle` takes a quarter of the CPUs offline, and polls on the rest. The runs set the same values with a temporary script. Runs 2, 4, 5 and 6 alternate, but only twice, and other events spoiled region `a` in both runs with polling.
+It costs the host three busy cores in four, so it suits a benchmark or a dedicated quota, and is no default.
+
+Choosing machines by `check-network` did not help: clients with 0.1 to 0.3 cores of steal time in the check had 1.3 to 2.2 under load.
+
+### Open
+- **1112: writes get `BUSY` on noisy hosts.** With `a0` down, `b0` coordinates 10,000 writes/s, which is above `WritePacer`'s floor; that floor was chosen for 8 shards. But run 5 refused writes at 5,000 a second per voter, while `c0` lagged by up to 6 s. That cause is unknown.
+- **1113: a link that becomes faster stops local reads.** In run 6, four nodes logged at once that their clock had lost 8 ms or the link from `c0` had become faster. Their gaps were infinite for about 2 s, and 2.5% of the run's reads in `a` and `b` needed a quorum. A standing queue at `c0` that drained would explain it.
+- Plain reads go only to the voter, and so have no second copy to hedge with. `stock_routing: read_replica` was not tried.
