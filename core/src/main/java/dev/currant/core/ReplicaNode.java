@@ -72,6 +72,10 @@ public final class ReplicaNode implements Replica {
     if (local.getState() == ReplicaState.STOPPED) {
       return nowNanos + Times.SECOND;
     }
+    if (parts.catchUp.hasDiscardedDisk()) {
+      stopReplica();
+      return nowNanos + Times.SECOND;
+    }
     parts.writes.recordActivity(nowNanos);
     local.clock.slewTowardWallClock(nowNanos);
     stepListener.run();

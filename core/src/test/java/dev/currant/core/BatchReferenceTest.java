@@ -10,6 +10,7 @@ import dev.currant.core.spi.RowBatch;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,5 +44,32 @@ class BatchReferenceTest {
     peer.getOutgoing().sealSegment();
     assertThat(peer.getOutgoing().getBufferedBytes() == bufferedBytes).isEqualTo(committedAtPeer);
     assertThat(peer.getIncoming().isBroken()).isFalse();
+  }
+
+  /** Bug 1110. A load resolves up to 3,000 batches per second, and one voter lags by 20 s. */
+  @Test
+  void lateReferenceToAVisibleBatchKeepsTheStream() {
+    ReplicaParts parts =
+        new ReplicaParts(
+            TestReplicas.createConfig(),
+            TestReplicas.createEnvironment(null),
+            TestReplicas.EMPTY_STATE,
+            TestReplicas.createMoves());
+    EntryTable tableAfterExpiry = new EntryTable(3, 2);
+    StagedBatches batches =
+        new StagedBatches(parts.local, parts.peers, tableAfterExpiry, parts.replicator);
+    RowBatch rows = new RowBatch(0);
+    assertThat(rows.tryAddRow(new byte[] {1}, new byte[] {2}, 0)).isTrue();
+    for (int index = 0; index < 60_000; index++) {
+      EntryBatch batch = new EntryBatch(rows, STAGING_ID + index, VERSION);
+      batches.receiveRecord(
+          parts.peers.getPeer(1), new EntryRecord(VERSION, true, false, 0, batch), 0);
+    }
+
+    Peer laggingVoter = parts.peers.getPeer(2);
+    EntryRecord vote = new EntryRecord(VERSION, true, true, 0, null);
+    batches.receiveReference(laggingVoter, new BatchReference(STAGING_ID, vote), 0);
+
+    assertThat(laggingVoter.getIncoming().isBroken()).isFalse();
   }
 }

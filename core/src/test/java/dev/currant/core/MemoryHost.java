@@ -54,7 +54,14 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   /** While set, a fetch that starts never ends. */
   boolean fetchStalled;
 
+  /** While set, each fetch needs a snapshot that fits only into the space of the local rows. */
+  boolean isDiskFull;
+
+  boolean isDiskDiscarded;
   boolean isProofWithdrawn;
+
+  /** Models a compaction that is behind. */
+  boolean needsBulkPause;
 
   /** By default, it loses all rows. */
   RowBatchTransport batchTransport = (_, _, _) -> {};
@@ -177,6 +184,15 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
         BinaryOperator.maxBy(Comparator.comparingLong(Entry::getVersion)));
   }
 
+  boolean hasRow(byte[] key) {
+    return rows.containsKey(new String(key, ISO_8859_1));
+  }
+
+  @Override
+  public boolean needsBulkPause() {
+    return needsBulkPause;
+  }
+
   @Override
   public boolean isBacklogged() {
     return false;
@@ -209,7 +225,9 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
   /** A donor has nothing to send: the fetches that count precede the first write. */
   @Override
   public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
-    if (!fetchStalled) {
+    if (isDiskFull) {
+      tasks.add(() -> listener.failFetchForOutdatedRows("the disk is full"));
+    } else if (!fetchStalled) {
       tasks.add(() -> listener.completeFetch(0, 0));
     }
     return () -> {};
@@ -252,6 +270,9 @@ final class MemoryHost implements ReplicaLog, RowStore, CatchUpSource {
 
   @Override
   public void discardDisk(PurgeState state) {
-    throw new AssertionError("the disk is behind " + state);
+    if (!isDiskFull) {
+      throw new AssertionError("the disk is behind " + state);
+    }
+    isDiskDiscarded = true;
   }
 }

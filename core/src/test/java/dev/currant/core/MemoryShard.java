@@ -11,12 +11,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
-/** Three replicas that exchange real packets, on one manual clock. Owned by the test's thread. */
+/** Three voters that exchange real packets, on one manual clock. Owned by the test's thread. */
 final class MemoryShard implements Clock {
   private static final int MAX_WAIT_STEP_COUNT = 5_000;
 
@@ -32,6 +33,9 @@ final class MemoryShard implements Clock {
 
   /** Models the CPU time of a replica thread: further packets wait in its socket. */
   int maxPacketsPerStep = Integer.MAX_VALUE;
+
+  /** As {@link #maxPacketsPerStep}, for the read replica. */
+  int maxReadReplicaPacketsPerStep = Integer.MAX_VALUE;
 
   private final List<Queue<Delivery>> sockets = new ArrayList<>();
   private final SplittableRandom valueRandom = new SplittableRandom(1);
@@ -50,19 +54,29 @@ final class MemoryShard implements Clock {
       SplittableRandom random) {
     this.oneWayNanos = oneWayMillis * Times.MILLISECOND;
     for (int index = 0; index < 3; index++) {
-      int senderIndex = index;
-      sockets.add(new ArrayDeque<>());
-      hosts.add(
-          new MemoryHost(
-              createConfig(index, writeQuorum, ackHold, maxHoldNanos),
-              this,
-              random.split(),
-              (receiverIndex, buffer, length) -> {
-                if (!isLinkCut.test(senderIndex, receiverIndex)) {
-                  sendPacket(receiverIndex, buffer, length);
-                }
-              }));
+      addHost(createConfig(index, writeQuorum, ackHold, maxHoldNanos), random.split());
     }
+  }
+
+  /** Adds member 3 to a shard with a write quorum of 2 and {@link AckHold#ALWAYS}. */
+  MemoryHost addReadReplica(SplittableRandom random) {
+    hosts.forEach(voter -> voter.replica.setReadReplicaIds(Set.of(3)));
+    addHost(createConfig(3, 2, AckHold.ALWAYS, ReplicaConfig.DEFAULT_MAX_HOLD_NANOS), random);
+    return hosts.getLast();
+  }
+
+  private void addHost(ReplicaConfig config, SplittableRandom random) {
+    sockets.add(new ArrayDeque<>());
+    hosts.add(
+        new MemoryHost(
+            config,
+            this,
+            random,
+            (receiverIndex, buffer, length) -> {
+              if (!isLinkCut.test(config.replicaIndex(), receiverIndex)) {
+                sendPacket(receiverIndex, buffer, length);
+              }
+            }));
   }
 
   /** Returns a new value that does not compress, and so takes its full size on a link. */
@@ -79,7 +93,7 @@ final class MemoryShard implements Clock {
       Queue<Delivery> socket = sockets.get(index);
       int packetCount = 0;
       while (!hosts.get(index).threadStalled
-          && packetCount++ < maxPacketsPerStep
+          && packetCount++ < (index < 3 ? maxPacketsPerStep : maxReadReplicaPacketsPerStep)
           && !socket.isEmpty()
           && socket.element().dueNanos() <= nowNanos) {
         socket.remove().action().run();

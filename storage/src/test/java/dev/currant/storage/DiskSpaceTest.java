@@ -15,18 +15,24 @@ import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.peer.PeerNetwork;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits on what the log and imports take of a disk. */
 class DiskSpaceTest {
@@ -138,6 +144,57 @@ class DiskSpaceTest {
     awaitResult(receiver.fetchRows(0));
     assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
     assertThat(receiver.failure).isNotDone();
+  }
+
+  /** Bug 1110. */
+  @ParameterizedTest
+  @CsvSource({"2000, true", "24000, false"})
+  void snapshotWithoutRoomReportsWhetherItWouldFitInsteadOfTheLocalRows(
+      int missedRowCount, boolean expectedToFit) throws IOException {
+    missRowsOnAShortDisk(missedRowCount);
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0)))
+        .hasMessageContaining("free space")
+        .matches(error -> error.getMessage().contains("outdated rows") == expectedToFit);
+  }
+
+  /** An expected failure of bug 1190: the fetch should succeed, since the disk fits its rows. */
+  @Test
+  void knownIssueSnapshotNeedsRoomBesideTheRowsThatItReplaces() throws IOException {
+    missRowsOnAShortDisk(2000);
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0))).hasMessageContaining("free space");
+  }
+
+  /** Leaves the receiver with 16 MB of rows, 20 MiB of free space, and a need for a snapshot. */
+  private void missRowsOnAShortDisk(int missedRowCount) throws IOException {
+    AtomicBoolean isDiskShort = new AtomicBoolean();
+    Map<String, Long> sizeByFileName = new ConcurrentHashMap<>();
+    receiver.diskSpace =
+        () ->
+            isDiskShort.get()
+                ? 20 * MEBIBYTE - measureDownloadedBytes(sizeByFileName)
+                : 100 * MEBIBYTE;
+    donor.logRetentionBytes = MEBIBYTE;
+    startNodes();
+    donor.saveKeys(0, 16_000, 1000);
+    awaitLogSize(MEBIBYTE);
+    awaitResult(receiver.fetchRows(0));
+    donor.saveKeys(16_000, missedRowCount, 1000);
+    awaitLogSize(MEBIBYTE);
+    isDiskShort.set(true);
+  }
+
+  /** Returns the size of the running snapshot's files, including those already imported. */
+  private long measureDownloadedBytes(Map<String, Long> sizeByFileName) {
+    File[] files = receiver.dataDirectory.resolve("import/catch-up").toFile().listFiles();
+    if (files == null) {
+      return 0;
+    }
+    for (File file : files) {
+      sizeByFileName.merge(file.getName(), file.length(), Math::max);
+    }
+    return sizeByFileName.values().stream().mapToLong(Long::longValue).sum();
   }
 
   @Test

@@ -246,6 +246,11 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
           }
 
           @Override
+          public void failFetchForOutdatedRows(String reason) {
+            result.completeExceptionally(new IOException("outdated rows: " + reason));
+          }
+
+          @Override
           public void failFetch(String reason) {
             result.completeExceptionally(new IOException(reason));
           }

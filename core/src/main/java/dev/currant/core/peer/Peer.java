@@ -218,6 +218,17 @@ public final class Peer {
     return nowNanos - lastContactNanos < SILENCE_TIMEOUT_NANOS + 2 * local.config.heartbeatNanos();
   }
 
+  /** Returns whether the peer is reachable, and has recently received a local packet. */
+  public boolean isReceiving(long nowNanos) {
+    return isReachable(nowNanos)
+        && nowNanos - pacer.getEchoNanos() < roundTripNanos + 2 * SILENCE_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether the peer's log, compaction or catch-up needs a lower rate of bulk writes. */
+  public boolean requestsBulkPause() {
+    return status != null && status.pausesBulk();
+  }
+
   public boolean isReachableVoter(long nowNanos) {
     return status != null && status.voting() && isReachable(nowNanos);
   }

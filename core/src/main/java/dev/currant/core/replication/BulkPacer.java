@@ -9,7 +9,6 @@ import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.PeerStatus;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * Admits bulk writes at the rate of the slowest link's {@link dev.currant.core.stream.Pacer}. A
@@ -29,6 +28,9 @@ public final class BulkPacer {
 
   /** Nor must one full stream. This is half of a stream's lowest rate. */
   private static final double CONGESTED_BYTES_PER_SECOND = 500e3;
+
+  /** No writer waits for a read replica, so nothing else bounds the backlog of its stream. */
+  private static final long MAX_READ_REPLICA_BACKLOG_NANOS = 100 * Times.MILLISECOND;
 
   private static final long MAX_QUEUE_NANOS = 4 * Times.MILLISECOND;
 
@@ -55,6 +57,9 @@ public final class BulkPacer {
   private boolean hasReads;
   private boolean queued;
   private boolean limited;
+
+  /** The rate during a pause, or 0. */
+  private double pausedBytesPerSecond;
 
   public BulkPacer(
       LocalReplica local, PeerSet peers, GroupCommit commit, LongSupplier readCountSupplier) {
@@ -93,9 +98,19 @@ public final class BulkPacer {
             : Math.max(linkBytesPerSecond, MIN_BYTES_PER_SECOND_WITHOUT_READS);
   }
 
+  /** Call it before bulk writes are admitted or sent ahead. */
+  void updatePause(long nowNanos) {
+    pausedBytesPerSecond = computePausedBytesPerSecond(nowNanos);
+  }
+
   /** Returns the current limit for batches. */
   public double getStagedBytesPerSecond() {
     return STAGED_COST_DIVISOR * bytesPerSecond;
+  }
+
+  /** As {@link #getStagedBytesPerSecond}, but lower during a pause. */
+  double getAdmittedBytesPerSecond() {
+    return pausedBytesPerSecond > 0 ? pausedBytesPerSecond : getStagedBytesPerSecond();
   }
 
   /**
@@ -106,11 +121,9 @@ public final class BulkPacer {
     if (commit.isBulkLimitExceeded()) {
       return false;
     }
-    if (congested
-        || local.environment.rowStore().needsBulkPause()
-        || hasPeerStatus(PeerStatus::pausesBulk, nowNanos)) {
+    if (congested || pausedBytesPerSecond > 0) {
       pauseBudget.refillTokens(
-          congested ? CONGESTED_BYTES_PER_SECOND : PAUSED_BYTES_PER_SECOND, nowNanos);
+          congested ? CONGESTED_BYTES_PER_SECOND : pausedBytesPerSecond, nowNanos);
       return pauseBudget.tryTakeTokens(sizeBytes);
     }
     // The ceiling reacts only after reads have waited for 100 ms.
@@ -134,10 +147,26 @@ public final class BulkPacer {
         > MAX_QUEUE_NANOS + local.config.heartbeatNanos();
   }
 
-  private boolean hasPeerStatus(Predicate<PeerStatus> predicate, long nowNanos) {
+  private double computePausedBytesPerSecond(long nowNanos) {
+    boolean paused = local.environment.rowStore().needsBulkPause();
+    for (Peer peer : peers) {
+      paused |= peer.isReachable(nowNanos) && peer.requestsBulkPause();
+    }
+    for (Peer peer : peers.getReadReplicas()) {
+      if (peer.isReceiving(nowNanos)) {
+        if (peer.getUnsentNanos() > MAX_READ_REPLICA_BACKLOG_NANOS) {
+          return CONGESTED_BYTES_PER_SECOND;
+        }
+        paused |= peer.requestsBulkPause();
+      }
+    }
+    return paused ? PAUSED_BYTES_PER_SECOND : 0;
+  }
+
+  private boolean hasVoterWithReads(long nowNanos) {
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
-      if (status != null && peer.isReachable(nowNanos) && predicate.test(status)) {
+      if (status != null && peer.isReachable(nowNanos) && status.hasReads()) {
         return true;
       }
     }
@@ -150,7 +179,7 @@ public final class BulkPacer {
       lastReadCount = readCount;
       lastReadNanos = nowNanos;
     }
-    hasReads = hasLocalReads(nowNanos) || hasPeerStatus(PeerStatus::hasReads, nowNanos);
+    hasReads = hasLocalReads(nowNanos) || hasVoterWithReads(nowNanos);
     boolean mostlyQueued = intervalQueuedNanos > BulkCeiling.INTERVAL_NANOS / 2;
     if (limited
         && hasReads

@@ -40,6 +40,7 @@ public final class CatchUp {
   private final long[] lastFailureNanos;
   private final LongOpenHashSet fetchedVersions = new LongOpenHashSet();
   private @Nullable ActiveFetch activeFetch;
+  private boolean hasDiscardedDisk;
 
   public CatchUp(
       LocalReplica local, PeerSet peers, Replicator replicator, VotePublisher publisher) {
@@ -54,6 +55,11 @@ public final class CatchUp {
   /** Returns the replica index of the current donor, or -1. */
   public int getDonorIndex() {
     return activeFetch == null ? -1 : activeFetch.donorIndex;
+  }
+
+  /** Returns whether the replica must stop, so that it restarts with an empty disk. */
+  public boolean hasDiscardedDisk() {
+    return hasDiscardedDisk;
   }
 
   public void startFetchIfNeeded(long nowNanos) {
@@ -193,6 +199,21 @@ public final class CatchUp {
             lastFailureNanos[donorIndex] = local.getNowNanos();
             LOGGER.info(
                 "Catch-up from replica {} failed and will be retried: {}", donorIndex, reason);
+          });
+    }
+
+    /** A voter keeps its disk, which may hold one of only W copies of a write. */
+    @Override
+    public void failFetchForOutdatedRows(String reason) {
+      if (!local.config.isReadReplica()) {
+        failFetch(reason);
+        return;
+      }
+      executeIfActive(
+          () -> {
+            LOGGER.warn("This read replica is rebuilt from an empty disk: {}", reason);
+            local.environment.rowStore().discardDisk(local.purgeBound.getState());
+            hasDiscardedDisk = true;
           });
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that wait for their stamp. It sends their rows to the peers first, and releases a
- * batch once all voters hold it. Owned by the replica thread. See journal/bulk-writes.md.
+ * batch once all members hold it. Owned by the replica thread. See journal/bulk-writes.md.
  */
 final class RowBatchQueue {
   /** Rows are sent this much earlier than the round trip requires. */
@@ -71,7 +71,10 @@ final class RowBatchQueue {
     latestStagingEndNanos = Math.max(latestStagingEndNanos, endNanos);
   }
 
-  /** Sends as many rows ahead as {@code bytesPerSecond} will need. */
+  /**
+   * Sends as many rows ahead as {@code bytesPerSecond} will need. It refuses a batch that would
+   * expire behind those already sent, whose rows would only fill the receivers' buffers.
+   */
   void sendBatches(double bytesPerSecond, long nowNanos) {
     if (unsentBatches.isEmpty()) {
       return;
@@ -79,12 +82,26 @@ final class RowBatchQueue {
     double maxBytes =
         Math.min(
             (double) computeWindowBytes(local.config),
-            bytesPerSecond
-                * (peers.getLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS)
-                / SECOND);
+            bytesPerSecond * (findLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS) / SECOND);
     while (!unsentBatches.isEmpty() && sentBytes < maxBytes) {
-      sendBatch(unsentBatches.remove(), nowNanos);
+      WriteRequest write = unsentBatches.remove();
+      if (nowNanos + (long) (SECOND * (sentBytes / bytesPerSecond))
+          >= write.getHalfDeadlineNanos()) {
+        write.refuseIfQueued();
+      } else {
+        sendBatch(write, nowNanos);
+      }
     }
+  }
+
+  private long findLongestRoundTripNanos(long nowNanos) {
+    long roundTripNanos = peers.getLongestRoundTripNanos(nowNanos);
+    for (Peer peer : peers.getReadReplicas()) {
+      if (peer.isReceiving(nowNanos)) {
+        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+      }
+    }
+    return roundTripNanos;
   }
 
   /** Returns the oldest batch, or null. */
@@ -113,15 +130,36 @@ final class RowBatchQueue {
     }
   }
 
-  /** Returns whether every reachable peer holds the rows of {@code write}. */
+  /** Returns whether every reachable voter holds the rows of {@code write}. */
   boolean isStaged(WriteRequest write, long nowNanos) {
     for (Peer peer : peers) {
-      long stagedNanos = peer.getIncoming().getStagedNanos(write.stagingId);
-      if (peer.isReachable(nowNanos) && nowNanos - ANNOUNCEMENT_MARGIN_NANOS < stagedNanos) {
+      if (peer.isReachable(nowNanos) && !hasAnnouncedRows(peer, write, nowNanos)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether the rows of {@code write} are still in transit to a read replica. After an
+   * earlier stamp, every voter's stream would carry them to it. The streams can do that at the rate
+   * of a pause, so a read replica that requests one is not awaited.
+   */
+  boolean awaitsReadReplica(WriteRequest write, long nowNanos) {
+    for (Peer peer : peers.getReadReplicas()) {
+      if ((write.stagingMemberMask & (1 << peer.index)) != 0
+          && peer.isReceiving(nowNanos)
+          && !peer.requestsBulkPause()
+          && !hasAnnouncedRows(peer, write, nowNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasAnnouncedRows(Peer peer, WriteRequest write, long nowNanos) {
+    return nowNanos - ANNOUNCEMENT_MARGIN_NANOS
+        >= peer.getIncoming().getStagedNanos(write.stagingId);
   }
 
   private void sendBatch(WriteRequest write, long nowNanos) {
@@ -134,7 +172,7 @@ final class RowBatchQueue {
     write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
     for (Peer peer : peers.getAllPeers()) {
       if (peer.isReachable(nowNanos) && write.content instanceof WriteRequest.Batch batch) {
-
+        write.stagingMemberMask |= 1 << peer.index;
         local.environment.batchTransport().sendBatch(peer.index, write.stagingId, batch.rows());
       }
     }

@@ -33,7 +33,8 @@ public final class StagedBatches {
   /** Without room for new rows, those of at least this age are discarded. */
   private static final long MIN_EVICTION_AGE_NANOS = SECOND;
 
-  static final int MAX_RESOLVED_ID_COUNT = 16_384;
+  /** Covers a voter that lags by {@link #MAX_AGE_NANOS}, at 4,000 batches per second. */
+  static final int MAX_RESOLVED_ID_COUNT = 120_000;
 
   private record Staged(RowBatch rows, long arrivalNanos) {}
 

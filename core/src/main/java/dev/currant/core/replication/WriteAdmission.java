@@ -140,12 +140,15 @@ final class WriteAdmission {
             && !ordinaryWrites.isEmpty()
             && predictWaitNanos(ordinaryWrites.element(), floorWaitCount)
                 > roundTripNanos + OVERLOAD_QUEUE_NANOS;
+    if (hasQueuedBulkWrites()) {
+      bulkPacer.updatePause(nowNanos);
+    }
     // A bulk write must not overtake an earlier ordinary write of its key.
     boolean progressed = true;
     while (progressed) {
       progressed = admitBulkWrites(ordinaryWrites.isEmpty(), nowNanos);
     }
-    batches.sendBatches(bulkPacer.getStagedBytesPerSecond(), nowNanos);
+    batches.sendBatches(bulkPacer.getAdmittedBytesPerSecond(), nowNanos);
     return !ordinaryWrites.isEmpty() || hasQueuedBulkWrites();
   }
 
@@ -235,7 +238,9 @@ final class WriteAdmission {
     WriteRequest batch = batches.peekFirst();
     if (batch != null) {
       boolean staged = batches.isStaged(batch, nowNanos);
-      boolean ready = staged || nowNanos >= batch.stagingEndNanos;
+      boolean ready =
+          (staged && !batches.awaitsReadReplica(batch, nowNanos))
+              || nowNanos >= batch.stagingEndNanos;
       progressed |= admitBulkWrite(batch, batches::removeFirst, allowed && ready, staged, nowNanos);
     }
     return progressed;

@@ -63,6 +63,9 @@ final class WriteRequest {
 
   long stagingEndNanos;
 
+  /** For a batch: one bit per member id to which its rows were sent ahead. */
+  int stagingMemberMask;
+
   private final int rowCount;
   private final AtomicLong admittedBytes;
 

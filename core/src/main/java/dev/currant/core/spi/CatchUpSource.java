@@ -55,5 +55,10 @@ public interface CatchUpSource {
 
     /** Ends the fetch early. The replica tries again, possibly with another donor. */
     void failFetch(String reason);
+
+    /** As {@link #failFetch}, if the snapshot fits only into the space of the local rows. */
+    default void failFetchForOutdatedRows(String reason) {
+      failFetch(reason);
+    }
   }
 }

@@ -59,19 +59,22 @@ final class LogRetention {
     }
     long sizeBytes = view.getBytesAfter(0);
     long expiredClock = view.durableBatch().clock() - settings.retentionNanos();
+    long maxPinnedBytes = Math.max(settings.retentionBytes(), PINNED_RETENTION_FACTOR * baseBytes);
     for (int count = view.segments().size(); ; count--) {
       long removableClock = purgeBound;
-      boolean exceedsHardLimit =
-          sizeBytes > Math.max(settings.retentionBytes(), PINNED_RETENTION_FACTOR * baseBytes)
-              || isDiskShort(sizeBytes, rowStore.getDatabase());
-      if (sizeBytes > settings.retentionBytes() || exceedsHardLimit) {
+      boolean isDiskShort = isDiskShort(sizeBytes, rowStore.getDatabase());
+      if (sizeBytes > settings.retentionBytes() || isDiskShort) {
         removableClock = Long.MAX_VALUE;
       } else if (sizeBytes > baseBytes || count > BASE_SEGMENT_COUNT) {
         removableClock = Math.max(purgeBound, expiredClock);
       }
-      if (!exceedsHardLimit) {
-        long neededClock = Math.min(pins.getLowestClock(), view.durableBatch().visibleThrough());
-        removableClock = Math.min(removableClock, neededClock);
+      // A transfer may use the space for compactions. Without its log it would start again.
+      if (sizeBytes <= maxPinnedBytes
+          && sizeBytes <= rowStore.getDatabase().getDiskSpace().getUsableBytes()) {
+        removableClock = Math.min(removableClock, pins.getLowestClock());
+        if (!isDiskShort) {
+          removableClock = Math.min(removableClock, view.durableBatch().visibleThrough());
+        }
       }
       LogIndex.SizedSegment removed =
           index.removeOldestSegment(Math.min(checkpointClock, removableClock));

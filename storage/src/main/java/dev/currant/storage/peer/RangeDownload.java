@@ -109,7 +109,7 @@ final class RangeDownload implements AutoCloseable {
     long usableBytes = destination.database().getDiskSpace().getUsableBytes();
     if (usableBytes - sizeBytes < destination.reserveBytes()) {
       destination.progress().recordFullDisk();
-      throw new IOException("the snapshot does not fit into the free space of data_directory");
+      throw new DiskFullException();
     }
   }
 

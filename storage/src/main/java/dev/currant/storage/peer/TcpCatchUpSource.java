@@ -3,6 +3,7 @@ package dev.currant.storage.peer;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.peer.FrameConnection.Frame;
+import dev.currant.storage.rows.RowDatabase;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -15,6 +16,15 @@ import org.slf4j.LoggerFactory;
 final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
   /** The replica accepted the donor's batches after {@code sinceClock} up to {@code lastClock}. */
   private record ResumePoint(long resumeId, long sinceClock, long lastClock) {}
+
+  /** A snapshot does not fit beside the local rows, but would fit instead of them. */
+  private static final class OutdatedRowsException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OutdatedRowsException(DiskFullException cause) {
+      super(cause.getMessage() + " beside the outdated rows", cause);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(TcpCatchUpSource.class);
   private static final ResumePoint NO_RESUME_POINT = new ResumePoint(0, 0, 0);
@@ -67,6 +77,10 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
           target.progress().finishFetch();
         }
       }
+    } catch (OutdatedRowsException error) {
+      listener.failFetchForOutdatedRows(
+          network.addresses().get(donorIndex) + ": " + error.getMessage());
+      return;
     } catch (IOException | RuntimeException error) {
       LOG.debug("The fetch from replica {} failed", donorIndex, error);
       listener.failFetch(network.addresses().get(donorIndex) + ": " + error);
@@ -115,12 +129,34 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
           new SnapshotOrigin(
               target.rowStore().getSlotCopies(),
               rows -> EntryReceiver.deliverRows(rows, connections, listener));
-      new SnapshotImport(target, connections, donorIndex, origin, listener::observeDonorClock)
-          .importSnapshot(plan);
+      try {
+        new SnapshotImport(target, connections, donorIndex, origin, listener::observeDonorClock)
+            .importSnapshot(plan);
+      } catch (DiskFullException error) {
+        throw fitsEmptyDisk(plan) ? new OutdatedRowsException(error) : error;
+      }
       // The snapshot covers the deleted batches even if they follow the donor's visibleThrough.
       resumePoints.put(donorIndex, logFloor);
     }
     throw new IOException("the donor's log does not reach back to any of its snapshots");
+  }
+
+  /**
+   * Returns whether the snapshot needs the space of the local rows, and no more. It assumes that
+   * the donor's rows compress as the local ones do.
+   */
+  private boolean fitsEmptyDisk(SnapshotPlan plan) throws IOException {
+    RowDatabase database = target.rowStore().getDatabase();
+    long localBytes = database.getSizeBytes();
+    double compressionRatio = Math.min(1, localBytes / (1.0 + database.getUncompressedBytes()));
+    double requiredBytes = compressionRatio * plan.sizeBytes();
+    long usableBytes = database.getDiskSpace().getUsableBytes();
+    return requiredBytes > computeCapacityBytes(usableBytes)
+        && requiredBytes <= computeCapacityBytes(usableBytes + localBytes);
+  }
+
+  private static long computeCapacityBytes(long usableBytes) {
+    return usableBytes - SnapshotImport.computeReserveBytes(usableBytes);
   }
 
   private void warmCacheIfNeeded(int donorIndex) throws IOException {

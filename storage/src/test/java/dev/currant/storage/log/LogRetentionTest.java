@@ -7,6 +7,7 @@ import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.RowDatabase;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -50,6 +51,37 @@ class LogRetentionTest {
             new CachedRowStore(
                 database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
       new LogRetention(index, new SpareSegments(directory, 1), store, settings).trimLog(purgeBound);
+    }
+
+    assertThat(index.getView().getDeletedThrough()).isEqualTo(expectedClock);
+  }
+
+  /** Bug 1110. The sparse segments have 2.3 GiB, and the disk has no room for a compaction. */
+  @ParameterizedTest
+  @CsvSource({"0, 10", "-1, 11"})
+  void transferKeepsItsLogWhileThatLeavesAsMuchFreeSpace(long spareBytes, long expectedClock)
+      throws IOException {
+    long segmentBytes = 8 << 20;
+    LogScan scan = LogScan.scanLog(directory, 0, Long.MAX_VALUE);
+    for (Segment segment : scan.getSegments()) {
+      try (RandomAccessFile file = new RandomAccessFile(segment.path().toFile(), "rw")) {
+        file.setLength(segmentBytes);
+      }
+    }
+    LogIndex index = new LogIndex(scan.getSegments(), scan.getLastBatch());
+    var settings = new WriteAheadLog.Settings(directory, 1L << 30, 0, FileFlusher.FDATASYNC);
+    long usableBytes = index.getView().getBytesAfter(0) - 10 * segmentBytes + spareBytes;
+    StorageThreads threads = new StorageThreads(_ -> {});
+    threads.requestStop();
+    try (RowDatabase database =
+            RowDatabase.openDatabase(directory.resolve("rows"), () -> usableBytes, false, _ -> {});
+        CachedRowStore store =
+            new CachedRowStore(
+                database, 1 << 20, false, /* cacheCompression= */ true, threads, _ -> {})) {
+      LogRetention retention =
+          new LogRetention(index, new SpareSegments(directory, 1), store, settings);
+      retention.getPins().pinLog(this, 10);
+      retention.trimLog(/* purgeBound= */ 0);
     }
 
     assertThat(index.getView().getDeletedThrough()).isEqualTo(expectedClock);
