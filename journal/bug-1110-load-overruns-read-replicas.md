@@ -48,6 +48,9 @@ Cause 5 explains why voters never logged the message, by the code: a voter that 
 | Before | 105 s | 2 | In catch-up throughout; in its third snapshot after the load |
 | Causes 1 to 5 removed | 70 s | 0 | Replays for about 8 s at the start, and no snapshot |
 
+Without read replicas, `benchmarks/import.sh` with 2.5 million rows ran at 98,000 rows/s before, and at 106,000 and 100,000 after, alternating on the same busy vCPUs.
+A 60 s limit ended the first run of each build: the earlier build's before it had a result, the later one's before its digests. That shows no slowdown at this rate, and says nothing about 500,000 rows/s.
+
 ### What stays
 - A read replica whose catch-up never ends holds a load at 3 MB/s for each coordinator, until it is stopped or removed.
 - A member that is silent for 0.5 s during a load loses its streams, and replays the log.
