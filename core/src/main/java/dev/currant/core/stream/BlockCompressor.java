@@ -4,7 +4,6 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.util.Native;
 import dev.currant.core.spi.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -33,8 +32,13 @@ public final class BlockCompressor {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   static {
-    // The first block would otherwise wait while the library is extracted.
-    Native.load();
+    // zstd-jni extracts its library and links its functions at their first call. That would stall
+    // a serving replica's thread. See journal/bug-1210-first-compressed-block.md.
+    byte[] block = new byte[1024];
+    ByteBuffer record =
+        new BlockCompressor(FeatureLevel.createFixed(FeatureLevel.NEWEST))
+            .compressBlock(block, block.length);
+    decompressBlock(record, record.getInt());
   }
 
   private final FeatureLevel featureLevel;

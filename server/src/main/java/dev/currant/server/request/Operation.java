@@ -48,8 +48,8 @@ final class Operation {
   /** Orders the operations of its lane. */
   long sequence;
 
-  /** How often the write was refused with {@code BUSY} and kept for another attempt. */
-  int busyCount;
+  /** How often the write was refused and kept for a delayed attempt. */
+  int retryCount;
 
   /** Whether the lane has started an attempt of this write that has not ended. */
   boolean running;

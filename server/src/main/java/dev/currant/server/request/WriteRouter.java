@@ -196,21 +196,42 @@ final class WriteRouter {
     }
   }
 
-  /**
-   * An untagged write that got {@code BUSY} did nothing, and waits for another attempt in the first
-   * half of its time. That slows its connection down, since pipelines rarely handle errors.
-   */
   private void finishAttempt(Operation write, Outcome outcome) {
+    if (outcome.errorCode == ErrorCode.BUSY) {
+      scheduleRetryOrFail(write, outcome);
+    } else {
+      write.completeOperation(outcome);
+    }
+  }
+
+  /** Handles an {@code UNAVAILABLE} from the local replica. */
+  private void handleLocalRefusal(Operation write, String message) {
+    Outcome refusal = Outcome.createFailure(ErrorCode.UNAVAILABLE, message);
+    boolean isLocalSlot = shard.ownsSlot(write.slot) && !shard.isInHandoff(write.slot);
+    if (isLocalSlot && write.request.settings.local) {
+      write.completeOperation(refusal);
+    } else if (isLocalSlot && shard.isOnlyVoter()) {
+      scheduleRetryOrFail(write, refusal);
+    } else {
+      write.refusal = message;
+      retryWrite(write);
+    }
+  }
+
+  /**
+   * An untagged write whose attempt did nothing waits for another attempt in the first half of its
+   * time. That slows its connection down, since pipelines rarely handle errors.
+   */
+  private void scheduleRetryOrFail(Operation write, Outcome outcome) {
     RequestSettings settings = write.request.settings;
-    if (outcome.errorCode != ErrorCode.BUSY
-        || settings.tagged
+    if (settings.tagged
         || write.deadlineNanos - clock.getMonotonicNanos() < settings.options.timeoutNanos / 2) {
       write.completeOperation(outcome);
       return;
     }
     write.refusal = null;
     Objects.requireNonNull(write.lane).closeRoute();
-    long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(write.busyCount++, MAX_RETRY_DOUBLINGS);
+    long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(write.retryCount++, MAX_RETRY_DOUBLINGS);
     Runnable retry =
         () -> {
           shard.beginPipeline();
@@ -281,13 +302,8 @@ final class WriteRouter {
           .getEventLoop()
           .execute(
               () -> {
-                boolean mustStayLocal =
-                    write.request.settings.local
-                        && shard.ownsSlot(write.slot)
-                        && !shard.isInHandoff(write.slot);
-                if (code == ErrorCode.UNAVAILABLE && !mustStayLocal) {
-                  write.refusal = message;
-                  retryWrite(write);
+                if (code == ErrorCode.UNAVAILABLE) {
+                  handleLocalRefusal(write, message);
                 } else {
                   finishAttempt(write, Outcome.createFailure(code, message));
                 }
