@@ -9,6 +9,13 @@ final class RemoteHedges<R extends RoutedRequest<R>, T extends Target> {
   static final long HEDGE_MARGIN_NANOS = 8 * NANOS_PER_MILLI;
 
   private static final double MAX_TOKEN_COUNT = 20;
+
+  /**
+   * One stall of the local copy would spend every token. Its oldest read has the hedge that is most
+   * likely to win, and {@link RegionFailover} needs wins from several stalls.
+   */
+  private static final double RESERVED_TOKEN_COUNT = 10;
+
   private static final long STANDBY_INTERVAL_NANOS = 500 * NANOS_PER_MILLI;
 
   private final ShardRouter.Sender<R, T> sender;
@@ -63,11 +70,15 @@ final class RemoteHedges<R extends RoutedRequest<R>, T extends Target> {
     }
   }
 
-  /** Starts an attempt at another copy if the budget allows, and returns whether it did. */
-  boolean tryHedge(R read, int excludedMask, long nowNanos) {
+  /**
+   * Starts an attempt at another copy if the budget allows, and returns whether it did.
+   *
+   * @param mayUseReserve whether the last {@link #RESERVED_TOKEN_COUNT} tokens are available
+   */
+  boolean tryHedge(R read, int excludedMask, boolean mayUseReserve, long nowNanos) {
     T target = selector.selectTarget(read.allowsReadReplica(), excludedMask | read.attemptMask);
     read.hedgeDecided |= target != null;
-    if (target == null || tokenCount < 1) {
+    if (target == null || tokenCount < 1 + (mayUseReserve ? 0 : RESERVED_TOKEN_COUNT)) {
       return false;
     }
     tokenCount--;

@@ -145,13 +145,14 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       overdueReadCount++;
     }
     if (hasHealthyAttempt(request)) {
-      tryHedge(request, nowNanos);
+      boolean mayUseReserve = overdueReadCount <= 1;
+      remoteHedges.tryHedge(request, findExcludedMask(request), mayUseReserve, nowNanos);
     }
   }
 
   /** Starts an attempt at another copy if the budget allows, and returns whether it did. */
   public boolean tryHedge(R read, long nowNanos) {
-    return remoteHedges.tryHedge(read, findExcludedMask(read), nowNanos);
+    return remoteHedges.tryHedge(read, findExcludedMask(read), /* mayUseReserve= */ true, nowNanos);
   }
 
   public boolean hasHealthyAttempt(R request) {

@@ -118,10 +118,7 @@ public final class ShardDispatcher
             this,
             loop.timers,
             shard.writeFence,
-            new ReadPolicy(
-                context.settings.hedgeBudgetRatio(),
-                cache != null,
-                context.hedgedReadCount::increment));
+            new ReadPolicy(context.settings.hedgeBudgetRatio(), cache != null, this::recordHedge));
     this.selector = router.selector;
     selector.setTargets(List.of(nodes));
     this.readReplicaSet = new ReadReplicaSet(context, this::startNode, selector);
@@ -184,6 +181,12 @@ public final class ShardDispatcher
       startTrackingVersions();
     }
     readReplicaSet.updateReadReplicas(readReplicas);
+  }
+
+  /** With the stalled copy's fresh clock in their token, later hedges would wait for that copy. */
+  private void recordHedge() {
+    context.hedgedReadCount.increment();
+    startTrackingVersions();
   }
 
   /** From now on, a read carries a token for which no copy must wait after another's reply. */

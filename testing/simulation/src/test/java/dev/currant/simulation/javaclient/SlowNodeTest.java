@@ -28,11 +28,17 @@ final class SlowNodeTest {
     assertThat(run.hotKeyReads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
   }
 
+  /** Bug 1230: seed 1 needs the reserve of hedge tokens, and seed 11 also the aged token. */
   @ParameterizedTest
-  @CsvSource({"JAVA_CLIENT, STARVATION, 0", "JAVA_CLIENT, REPLICA_THREAD_BACKLOG, 2"})
-  void readsLeaveARegionWhoseOnlyCopyIsSlow(Route route, Impairment impairment, int regionIndex) {
+  @CsvSource({
+    "JAVA_CLIENT, STARVATION, 0, 1",
+    "JAVA_CLIENT, STARVATION, 0, 11",
+    "JAVA_CLIENT, REPLICA_THREAD_BACKLOG, 2, 1"
+  })
+  void readsLeaveARegionWhoseOnlyCopyIsSlow(
+      Route route, Impairment impairment, int regionIndex, long seed) {
     SlowNodeRun run =
-        new SlowNodeRun(1, route, impairment, regionIndex, /* hasReadReplicas= */ false);
+        new SlowNodeRun(seed, route, impairment, regionIndex, /* hasReadReplicas= */ false);
 
     runWithoutFailedReads(run);
 
