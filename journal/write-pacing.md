@@ -12,7 +12,7 @@ Of 150,000 it saved 10,000 to 19,000, up to 32,000 a second got `UNKNOWN`, and r
 ## Design
 
 - **The signal** is the shortest transit time of a packet and its echo in the last 10 to 20 ms, above the shortest of 5 to 10 s, plus the stream's backlog. `PeerStatus.echoSample` already allowed that, so no packet changes.
-- **`WritePacer`** is a proportional-integral controller of each coordinator's rate, with a target of 3 ms. Its floor of 6 MB/s, counting 512 more bytes for each write, is above one shard's peak with a sale.
+- **`WritePacer`** is a proportional-integral controller of each coordinator's rate, with a target of 3 ms. Its floor of 6 MB/s, counting 512 more bytes for each write, is above one shard's peak with a sale. [A failover raises it](bug-1112-failover-exceeds-floor.md).
 - It replaces the second rate controller in `Pacer` (`followDeliveryRate`), and admission no longer lowers a link's rate.
 - Once a write has expired in the queue, the I/O thread refuses heavy senders while 100 ms of writes wait. A single burst still queues for half of its deadline.
 - A voter with more writes than that floor does not forward them because of late confirmations. No peer would admit more beside a slow voter.

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Writes in open loop, while replica threads stall for 5 to 20 ms at a time. Voter 2 coordinates
- * nothing, as after its clients have failed over. See journal/bug-1112-failover-exceeds-floor.md.
+ * Writes in open loop, while replica threads stall for 5 to 20 ms at a time. See
+ * journal/bug-1112-failover-exceeds-floor.md.
  */
 class StallingVoterWriteTest implements RequestCallback<Long> {
   /** One voter's share of a peak of 15,000 writes per second. */
@@ -45,25 +45,47 @@ class StallingVoterWriteTest implements RequestCallback<Long> {
     assertThat(failureCounts).isEmpty();
   }
 
-  /** An expected failure of bug 1112: no write should fail. */
   @Test
-  void knownIssueFailoverFromAStallingVoterCausesRefusals() {
+  void failoverFromAStallingVoterCausesNoRefusal() {
     runWrites(2 * WRITES_PER_MILLI, /* stallingIndexes...= */ 2);
 
-    assertThat(failureCounts).containsOnlyKeys(ErrorCode.BUSY);
+    assertThat(failureCounts).isEmpty();
   }
 
-  /** An expected failure of bug 1112: no write should fail. */
   @Test
-  void knownIssueFailoverFromADeadVoterCausesRefusals() {
+  void failoverFromADeadVoterCausesNoRefusal() {
     shard.hosts.get(2).threadStalled = true;
 
     runWrites(2 * WRITES_PER_MILLI, /* stallingIndexes...= */ 0, 1);
 
+    assertThat(failureCounts).isEmpty();
+  }
+
+  /** Three coordinators at the minimum rate fit the replicas, but not at its failover value. */
+  @Test
+  void overloadOfAllCoordinatorsMakesFewReadsWait() {
+    int waitingCount = 0;
+    for (int millis = 0; millis < DURATION_MILLIS; millis++) {
+      for (int hostIndex = 0; hostIndex < shard.hosts.size(); hostIndex++) {
+        submitWrites(hostIndex, 6 * WRITES_PER_MILLI);
+      }
+      shard.runStep();
+      for (MemoryHost host : shard.hosts) {
+        if (millis >= DURATION_MILLIS / 2 && host.tryRead(new byte[1]) == null) {
+          waitingCount++;
+        }
+      }
+    }
+
+    int readCount = shard.hosts.size() * DURATION_MILLIS / 2;
+    assertThat((double) waitingCount / readCount).isLessThan(0.05);
     assertThat(failureCounts).containsOnlyKeys(ErrorCode.BUSY);
   }
 
-  /** Returns once every write has its outcome. Voter 1 coordinates {@link #WRITES_PER_MILLI}. */
+  /**
+   * Returns once every write has its outcome. Voter 1 coordinates {@link #WRITES_PER_MILLI}, and
+   * voter 2 nothing, as after its clients have failed over.
+   */
   private void runWrites(int firstVoterWritesPerMilli, int... stallingIndexes) {
     for (int millis = 0; millis < DURATION_MILLIS; millis++) {
       for (int hostIndex : stallingIndexes) {

@@ -55,6 +55,8 @@ public final class EntryTable {
 
   public final KeyReservations reservations = new KeyReservations();
 
+  final PeerWriteRates peerWriteRates;
+
   private final ArrayDeque<InFlightEntry> extendedEntries = new ArrayDeque<>();
   private final EntriesByVersion entriesByVersion = new EntriesByVersion();
   private final PendingByVersion pendingByVersion = new PendingByVersion();
@@ -86,6 +88,7 @@ public final class EntryTable {
 
   public EntryTable(int replicaCount, int writeQuorum) {
     this.readReplicaGates = new ReadReplicaGates(replicaCount);
+    this.peerWriteRates = new PeerWriteRates(replicaCount);
     this.safeUntilNanosByVoter = new long[replicaCount];
     Arrays.fill(safeUntilNanosByVoter, Times.DISTANT_PAST);
     this.awaitedVoterMask = writeQuorum <= 2 ? 0 : (1 << replicaCount) - 1;
@@ -421,6 +424,7 @@ public final class EntryTable {
     gatingEntries.addEntry(inFlight);
     gatingByKey.addEntry(inFlight);
     addToSlotCounts(gatingCountBySlot, payload, 1);
+    peerWriteRates.countPayload(payload, nowNanos);
     return inFlight;
   }
 

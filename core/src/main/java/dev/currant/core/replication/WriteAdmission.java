@@ -128,7 +128,8 @@ final class WriteAdmission {
   /** Returns whether writes still wait. */
   boolean admitWrites(int floorWaitCount, long nowNanos) {
     long roundTripNanos = peers.getLongestRoundTripNanos(nowNanos);
-    pacer.updateRate(measureQueueNanos(nowNanos), roundTripNanos, nowNanos);
+    pacer.updateRate(
+        measureQueueNanos(nowNanos), roundTripNanos, findLowestPeerRate(nowNanos), nowNanos);
     bulkPacer.updateRate(nowNanos);
     admitOrdinaryWrites(nowNanos);
     boolean overloaded = nowNanos < overloadEndNanos;
@@ -205,6 +206,15 @@ final class WriteAdmission {
       }
     }
     return queueNanos;
+  }
+
+  private double findLowestPeerRate(long nowNanos) {
+    double lowestRate = Double.POSITIVE_INFINITY;
+    for (Peer peer : peers) {
+      lowestRate =
+          Math.min(lowestRate, table.peerWriteRates.getCostPerSecond(peer.index, nowNanos));
+    }
+    return lowestRate;
   }
 
   private boolean tryAdmitOrdinaryWrite(WriteRequest write, long nowNanos) {

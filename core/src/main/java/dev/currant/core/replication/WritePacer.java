@@ -20,6 +20,14 @@ public final class WritePacer {
   /** A slow peer or a busy machine has queues at any rate, and must not stop writes. */
   static final double MIN_RATE = 6e6;
 
+  /**
+   * Beside a voter that coordinates almost nothing, whose writes may have failed over to this one.
+   * Two coordinators at this rate load the replicas as three do at {@link #MIN_RATE}.
+   */
+  private static final double MIN_RATE_BESIDE_INACTIVE_PEER = 1.5 * MIN_RATE;
+
+  private static final double MAX_INACTIVE_PEER_RATE = MIN_RATE / 8;
+
   private static final double INITIAL_RATE = 16e6;
   private static final double BURST_SECONDS = 0.02;
   private static final long MAX_QUEUE_NANOS = 3 * MILLISECOND;
@@ -47,8 +55,11 @@ public final class WritePacer {
     return COST_PER_WRITE + payloadBytes;
   }
 
-  /** {@code queueNanos} is the delay of the longest queue to any voter. */
-  void updateRate(long queueNanos, long roundTripNanos, long nowNanos) {
+  /**
+   * {@code queueNanos} is the delay of the longest queue to any voter, and {@code lowestPeerRate}
+   * the rate of the peer that coordinates the fewest writes.
+   */
+  void updateRate(long queueNanos, long roundTripNanos, double lowestPeerRate, long nowNanos) {
     double elapsedSeconds =
         Math.clamp((double) (nowNanos - lastUpdateNanos) / SECOND, 0, MAX_STEP_SECONDS);
     lastUpdateNanos = nowNanos;
@@ -69,9 +80,11 @@ public final class WritePacer {
       growthPerSecond =
           Math.min(MAX_GROWTH_PER_SECOND, MIN_GROWTH_PER_SECOND + calmSeconds * calmSeconds / 4);
     }
+    double minRate =
+        lowestPeerRate < MAX_INACTIVE_PEER_RATE ? MIN_RATE_BESIDE_INACTIVE_PEER : MIN_RATE;
     unqueuedRate =
-        Math.max(MIN_RATE, unqueuedRate * StrictMath.exp(growthPerSecond * elapsedSeconds));
-    currentRate = Math.max(MIN_RATE, unqueuedRate * (1 - reduction));
+        Math.max(minRate, unqueuedRate * StrictMath.exp(growthPerSecond * elapsedSeconds));
+    currentRate = Math.max(minRate, unqueuedRate * (1 - reduction));
     budget.refillTokens(currentRate, nowNanos);
   }
 
