@@ -56,4 +56,4 @@ One shard on 3 shared cores, 9,000 `FALLBACK 5` and 6,000 default reads/s over t
 
 Both runs missed `isolated_read_p99_ms`; the second with 27 ms in region `a`. In the first, the JIT compilers filled the three cores at the first restore. With read replicas, these cores were overloaded for 6 s at the restore, and reads failed in every region. No run had a cut of ten minutes, or the peak rate.
 
-Switching off the tracker's hold, the restored checkpoint or the wall-clock check of deadlines fails a test. Switching off `RemoteAnswers`, or the referral of a new row to the voter, fails none of the tests written for them.
+Switching off the tracker's hold, the restored checkpoint or the wall-clock check of deadlines fails a test. So does switching off `RemoteAnswers`, since [bug 1250](bug-1250-shared-remote-row-is-not-covered.md). Switching off the referral of a new row to the voter fails none of the tests written for it.

@@ -177,7 +177,7 @@ One tester used the archive on two cores, and found no broken promise.
 | A key that had never been written | 1,585; 1,978 | 0.981; 0.958 | **0.821; 0.615** |
 
 The cause was not confirmed. Not tried: cuts during a slot move or a purge, a restart during a cut on an old disk, and one's own certificates.
-One lead comes from reading: `RemoteAnswers` keeps a row even if its session's imported token hides the reply's clock, in which case the near cache does not. Another session that gets the row could then export a token that does not cover it.
+One lead comes from reading: `RemoteAnswers` keeps a row even if its session's imported token hides the reply's clock, in which case the near cache does not. Another session that gets the row could then export a token that does not cover it. That became [bug 1250](bug-1250-shared-remote-row-is-not-covered.md).
 
 ## Untried leads
 

@@ -98,6 +98,9 @@ public abstract class Request extends RoutedRequest<Request> {
   public int replyingRegionIndex;
   public boolean isReplyLocal;
 
+  /** Whether other sessions' tokens can cover the reply: see {@link VersionTracker#recordToken}. */
+  private boolean isReplyShareable;
+
   public @Nullable CurrantException lastError;
 
   /** The answers that came with a type or a deadline. */
@@ -263,9 +266,9 @@ public abstract class Request extends RoutedRequest<Request> {
       return null;
     }
     reader.readToken(getShard().replyToken);
-    boolean cacheable =
+    isReplyShareable =
         getShardToken().trackToken(getShard().replyToken, replyingRegionIndex, getStartNanos());
-    return cacheable && replyingBit == leaseAttemptBit ? leaseRequest : null;
+    return isReplyShareable && replyingBit == leaseAttemptBit ? leaseRequest : null;
   }
 
   /**
@@ -319,7 +322,7 @@ public abstract class Request extends RoutedRequest<Request> {
   final void recordAnswer(byte[] key, ReadResult answer, @Nullable LeaseRequest precedingRequest) {
     VersionTracker tracker = getShard().tracker;
     if (tracker != null) {
-      if (!isReplyLocal) {
+      if (!isReplyLocal && isReplyShareable) {
         getShard().remoteAnswers.recordRemoteAnswer(key, answer);
       }
       KeyAttributes attributes =

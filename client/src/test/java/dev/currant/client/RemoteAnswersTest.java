@@ -1,0 +1,82 @@
+package dev.currant.client;
+
+import static dev.currant.client.FakeCluster.LONG_DEADLINE;
+import static dev.currant.client.FakeCluster.formatToken;
+import static dev.currant.client.FakeNode.encodeArray;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.FakeNode.Command;
+import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.Versions;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client's region has version 1 of a key, and answers only reads with {@code FALLBACK}. */
+@Timeout(60)
+class RemoteAnswersTest {
+  private static final RequestOptions FALLBACK = LONG_DEADLINE.withFallback(Duration.ofSeconds(20));
+
+  private FakeCluster cluster;
+  private CurrantClient client;
+
+  @BeforeEach
+  void connectClient() throws Exception {
+    cluster = new FakeCluster(2, 1);
+    cluster.getNode(0).handler = RemoteAnswersTest::replyAsLaggingNode;
+    client = cluster.connectClient();
+    assertThat(client.get("key", FALLBACK).getVersion()).isEqualTo(1);
+  }
+
+  @AfterEach
+  void closeCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void remoteRowReplacesAnOlderFallback() {
+    readRemoteVersion(client.createSession(), 5);
+
+    assertFallbackVersionAndToken(5);
+  }
+
+  /** Bug 1250. */
+  @Test
+  void rowIsNotSharedIfAnImportedTokenHidesItsClock() {
+    readRemoteVersion(client.createSession(), 5);
+    Session importingSession = client.createSession();
+    importingSession.importToken(formatToken(0, 9));
+    readRemoteVersion(importingSession, 9);
+
+    assertFallbackVersionAndToken(5);
+  }
+
+  private void readRemoteVersion(Session session, long version) {
+    cluster.getNode(1).handler = command -> command.replyValue("remote", version);
+    assertThat(session.get("key", LONG_DEADLINE).getVersion()).isEqualTo(version);
+  }
+
+  private void assertFallbackVersionAndToken(long expectedVersion) {
+    Session session = client.createSession();
+    ReadResult result = session.get("key", FALLBACK);
+
+    assertThat(result.getPath()).isEqualTo(ReadPath.FALLBACK);
+    assertThat(session.exportToken()).isEqualTo(formatToken(1, expectedVersion));
+    assertThat(result.getVersion()).isEqualTo(expectedVersion);
+  }
+
+  private static void replyAsLaggingNode(Command command) {
+    if (!command.arguments.contains("FALLBACK")) {
+      command.replyError("UNAVAILABLE the replica is catching up");
+      return;
+    }
+    command.replyRaw(
+        encodeArray(
+            Stream.of("local", Versions.formatVersion(1), "0", "fallback", formatToken(1, 0))
+                .map(FakeNode::encodeBulk)
+                .toArray(String[]::new)));
+  }
+}
