@@ -117,6 +117,31 @@ final class FallbackTest {
         .contains("expiry");
   }
 
+  /** Known issue: see journal/bug-1251-failed-read-keeps-its-token.md. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void knownIssueTokenOfAFailedUntaggedReadFailsLaterReads(
+      boolean isFirstReadTagged, boolean failsLaterRead) {
+    startServers();
+    runUntil(CUT_START_MILLIS + 500);
+    String token = getToken(sendTagged(writer, 500, "CSET", key, "new"));
+    RespConnection reader = servers.connectTo(0, FAR_VOTER);
+    CompletableFuture<RespValue> firstRead = new CompletableFuture<>();
+    reader.addCommand(
+        List.of("CGET", key, "FALLBACK", "5", "SESSION", token),
+        isFirstReadTagged,
+        firstRead::complete);
+    reader.flushCommands();
+    runUntil(nowMillis + 1500);
+    assertThat(firstRead.resultNow().getText()).startsWith("DEADLINE");
+
+    CompletableFuture<RespValue> laterRead =
+        servers.sendCommand(reader, "CGET", key, "FALLBACK", "5");
+    runUntil(nowMillis + 1500);
+
+    assertThat(laterRead.resultNow().isError()).isEqualTo(failsLaterRead);
+  }
+
   @Test
   void voterThatRestartsDuringTheCutKeepsItsSessions() {
     addFault(FaultKind.CRASH, 7000, 100);
