@@ -57,3 +57,7 @@ One shard on 3 shared cores, 9,000 `FALLBACK 5` and 6,000 default reads/s over t
 Both runs missed `isolated_read_p99_ms`; the second with 27 ms in region `a`. In the first, the JIT compilers filled the three cores at the first restore. With read replicas, these cores were overloaded for 6 s at the restore, and reads failed in every region. No run had a cut of ten minutes, or the peak rate.
 
 Switching off the tracker's hold, the restored checkpoint or the wall-clock check of deadlines fails a test. So does switching off `RemoteAnswers`, since [bug 1250](bug-1250-shared-remote-row-is-not-covered.md). Switching off the referral of a new row to the voter fails none of the tests written for it.
+
+## Ten minutes at peak
+`scenarios/isolated-region.yaml` ran once at bf892745, on 26 vCPUs; [the docs](../docs/isolated-region.md#latency) have its figures. It failed three limits, and none of them is diagnosed.
+The 64 ms of `c`'s default reads outside the cut is one round trip to `b`, so they probably went there while `c` caught up. The scenario starts its full load without a ramp, which may explain the failures in the warm-up.
