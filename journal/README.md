@@ -130,11 +130,13 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)
 - [A check of compression, TLS, expiry and the rolling upgrade](check-of-compression-and-upgrades.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
+- [Building the catalog from the manual alone](manual-trial.md)
 - [Contradictions between the documents](contradictions.md)
 - [What the fixes cost together](cost-of-fixes.md)
 
 ## Past runs
 
 - [Results up to release 72d2396](release-results.md)
+- [Figures that the manual had for builds before 0.2.0](earlier-figures.md)
 - [939 nodes on 1,000 machines, and 48 on one](many-nodes-results.md)
 - [The estimator with the error budget](estimator-results.md)

@@ -101,7 +101,7 @@ Each node had scanned every row four times per pass: for each peer, and for each
 
 ### Result
 
-[The manual](../docs/performance.md#mixed-traffic) has the medians. Each build had 10 of 32 vCPUs, swapped between runs, with the Valkey comparison on the rest; 72d2396 was driven by its own client. Cores in each run:
+[The manual](earlier-figures.md#cpu-time-of-mixed-traffic-cold-starts-and-overload) has the medians. Each build had 10 of 32 vCPUs, swapped between runs, with the Valkey comparison on the rest; 72d2396 was driven by its own client. Cores in each run:
 
 | client, mix | 72d2396 | aeaa413 | its write p50, ms |
 | --- | --- | --- | --- |

@@ -70,7 +70,7 @@ Median ratio of items per CPU-second to Valkey's, on an idle / a busy machine. T
 
 ## Result
 
-[The manual](../docs/performance.md#mixed-traffic) has the medians at e8b4018. Cores in each run; 72d2396 was driven by its own Java client, since the new one cannot connect to it:
+[The manual](earlier-figures.md#cpu-time-of-mixed-traffic-cold-starts-and-overload) has the medians at e8b4018. Cores in each run; 72d2396 was driven by its own Java client, since the new one cannot connect to it:
 
 | client, mix | 72d2396 | e8b4018 |
 | --- | --- | --- |

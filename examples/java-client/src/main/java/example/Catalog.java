@@ -52,6 +52,10 @@ public final class Catalog {
     session.update("item:{" + id + "}", Update.setFields(Map.of("price", price)));
   }
 
+  void restockItem(String id, long quantity) {
+    session.update("item:{" + id + "}", Update.incrementField("stock", quantity));
+  }
+
   List<String> readPage(List<String> ids, double confidence) {
     List<String> keys = new ArrayList<>();
     ids.forEach(id -> keys.addAll(List.of("item:{" + id + "}", "sale:{" + id + "}")));
@@ -122,7 +126,8 @@ public final class Catalog {
   public static void main(String[] arguments) {
     try (CurrantClient client = CurrantClient.connect(arguments[0])) {
       Catalog first = new Catalog(client, null);
-      first.addItem("lamp", "24.99", 3);
+      first.addItem("lamp", "24.99", 1);
+      first.restockItem("lamp", 2);
       first.setPrice("lamp", "19.99");
       System.out.println(
           "purchases: " + List.of(first.buyUnits("lamp", 2), first.buyUnits("lamp", 2)));

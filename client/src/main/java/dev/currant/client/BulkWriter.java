@@ -54,7 +54,7 @@ public interface BulkWriter extends AutoCloseable {
   /**
    * Sends the rows that follow with {@code MAXVERSION}: one whose key has a higher version than
    * {@code version} is reported with {@code ERR}. Each takes a second longer. {@link
-   * Long#MAX_VALUE}, the default, sets no condition. See docs/commands.md.
+   * Long#MAX_VALUE}, the default, sets no condition. See docs/client-protocol.md.
    */
   void setMaxReplacedVersion(long version);
 

@@ -1,0 +1,122 @@
+# Figures that the manual had for builds before 0.2.0
+
+These were measured on release 72d2396, release e6180f52 or builds between them, and not repeated. Since then a write takes one more round trip and a longer hold,
+and the read path, the streams and the row cache have changed. The manual keeps their commands. Unless stated, the machine had 32 vCPUs of AMD EPYC, and bold marks a missed target.
+
+## CPU time of mixed traffic, cold starts and overload
+
+`benchmarks/cpu-time.sh --keys 50000 --warm-up-s 5 --duration-s 4` at aeaa413: three nodes, medians of [three runs](cpu-time.md#result). Release 72d2396 ran on other cores at the same time, and is in brackets.
+Standard is 50,000 items read and 1,500 written per second; write-heavy is 15,000 of each.
+
+| Mix | Client | Cores | Ratio (target 0.5) | Read p99, ms (at most 1 more) | Write p50, ms (at most 5 more) |
+| --- | --- | --- | --- | --- | --- |
+| Standard | Java | 0.83 (1.60) | **0.52** | 1.89 (1.66) | 56.7 (54.3) |
+| | RESP | 1.11 (1.91) | **0.58** | 1.72 (1.31) | 57.4 (54.3) |
+| Write-heavy | Java | 1.24 (2.18) | **0.57** | 1.64 (1.96) | 61.0 (56.0) |
+| | RESP | 1.28 (2.36) | **0.54** | 1.68 (2.22) | 58.4 (54.9) |
+
+The worst pairs had a ratio of **0.65**, 0.9 ms more for reads and **5.5** more for writes.
+
+`benchmarks/many-nodes/cold-start.sh` sends 120,000 unbatched reads/s to 24 nodes that have just started. Read p99 was 52 ms in the first 5 s, and at most 2.8 ms after that.
+That is one run at aeaa413. With 48 nodes (`scenarios/many-nodes.yaml`), **314,000** of the first 8 million items failed in one run at 84ad7ff3: while all JVMs compile, Linux gives the load generator only one node's share of the cores.
+
+With up to ten times the saturating number of writes in flight (`benchmarks/overload/writes.sh --duration-s 6`), goodput was 85, **75** and 90% of its peak in three runs (target 80; the release: 12 to 20).
+
+## The estimator's share of read time
+
+Three windows of 10 s with 14 to 140 samples each, at 62403c7 and aeaa413, before nodes learned confidences for long gaps.
+
+| Traffic | Node | % |
+| --- | --- | --- |
+| 450,000 reads/s on nodes of one core, which fail some requests at this rate | near | **1.12**, 0.63, 0.40 |
+| | far | **1.32**, 0.58, 0.66 |
+
+## Against Valkey
+
+**Valkey 9.1:** thousands of items read per server CPU-second, with 2 million uniform keys, [at aeaa413](peer-comparison.md#after-the-second-round-of-cpu-work). Replicated Valkey flushes each write and sends it to two replicas, as Currant does.
+
+| Command | Currant | Ratio to Valkey alone | To replicated Valkey | Target |
+|---|---|---|---|---|
+| `MGET` of 20 | 806 | **1.09** | **1.44** | 2 |
+| `GET`, pipeline 16 | 550 | **0.97** | **1.37** | 2 |
+| `GET` | 56 | **0.86** | **1.02** | 1.2 |
+
+`CGET` and `CMGET` reach 0.88 to 0.96 of these rates. The kernel alone uses two thirds of the time that a factor of 2 allows.
+
+## The near cache
+
+On AMD EPYC virtual machines, at round trips of 12, 70 and 62 ms. Figures are medians of [three runs](near-cache.md#measurements); bold marks a missed target.
+
+```sh
+./currant bench scenarios/sale-near-cache.yaml
+benchmarks/comparison/run cache-hits HOST:PORT --keys 100000
+benchmarks/comparison/run compare capacity --near-cache-mb 256 --node-cores 1 --keys 500000 --distributions zipf --duration-s 2
+benchmarks/comparison/run compare near_cache --node-cores 2 --keys 500000
+```
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Hits of a sale key: 5,000 writes/s, and 30,000 reads/s per client | 100.0% | 90% |
+| Hits of the standard mix on a million keys | 83.6%, which is the ceiling for its writes and first reads | 85% of the ceiling |
+| The sale key's write p50 in a / b / c | 71 / 73 / 89 ms; without caching clients 52 / 56 / 70 | 90 ms |
+| A hit's p50 / p99, with 100,000 keys | 0.5 / 1.2 µs | 1 / 10 µs |
+| Hits on 16 threads | 25 million/s, or 16 times one thread's | |
+| Capacity within 10 ms, on nodes of 1 / 2 cores | 432,000 / 261,000 items/s per core, or 3.2 / **1.96** times release 72d2396's. Runs vary widely: the best ones give 2.8 / **1.1**. | 2 times |
+
+The last command also runs replicated Valkey behind Lettuce's client-side cache, over the same links. One client in the far region reads 50,000 items/s, and 30,000 more in the sale.
+CPU time is that of its node and of the client process, including the load generator. Currant's node alone uses 0.4 cores, and Valkey's replica 0.1 to 0.3.
+
+| Currant / Valkey | Standard mix | With the sale | And the link to Valkey's primary region cut |
+| --- | --- | --- | --- |
+| Thousands of items per CPU-second | 39 / 38 | 51 / 40 | 44 / 47 |
+| Stale reads | 0 / 0.8% | 0 / 38% | 0 / 49% |
+
+## Resharding
+
+`./currant bench scenarios/reshard.yaml` goes from 2 to 3 shards and back under 200,000 reads/s and a flash sale on a moving slot. All processes shared 32 vCPUs of AMD EPYC, with data in tmpfs.
+Each row is one run. Every promise held, but **both runs missed the read limit of 10 ms**, and on 12 vCPUs requests failed, so reshard at a quiet time.
+
+| Rows | Read p99 in the worst 10 s | Failed requests | Slowest write | Rows/s per move |
+| --- | --- | --- | --- | --- |
+| 4 million (`--keys 4000000 --duration-s 50`, an earlier build) | **134 ms** | 0 | 514 ms | 200,000 to 250,000 |
+| 20 million, on one disk instead of tmpfs | **17 ms** | 0 | Under 1 s | 330,000 to 420,000 |
+
+## Read replicas
+
+One shard with a read replica per region, round trips of 12, 70 and 62 ms, 1% loss, 100,000 reads/s through the Java client, and a flash sale. All processes were pinned on one idle
+32-vCPU AMD EPYC machine, with data in tmpfs. Figures are the read p99 in ms of the faulty node's region in its worst 10 s; the limit is 10. No read failed, and every promise held.
+
+| Scenario | Near cache off | On |
+| --- | --- | --- |
+| `outage-voter`: frozen, slow disk, killed, wiped | 9.5 | **92** (near region: **84**), on an earlier build that had 74 with it off |
+| `outage-read-replica`: the same | 4.0 | not run |
+| `rolling-restart` | not run | 5.5 |
+
+```sh
+CLUSTER_DIRECTORY=/dev/shm/outage-run benchmarks/outage/run.sh scenarios/outage-voter.yaml --set cache_size_mb=512 --near-cache-mb 256
+```
+
+Each cell is one run. On shared cores, a restarting or waking node takes CPU time from the others, and p99 is **20 to 46**.
+`catch-up-read-replica` has no complete run at 50 million rows: one try on a starved host failed **270,961** requests before it was stopped.
+With 14 million rows on 12 cores and `cache_size_mb=512`, no read failed, the voter recovered after 21 s, and p99 was **22**.
+A read with another region's token takes a link delay, and up to **a round trip** while a voter is down.
+
+| The same traffic without the sale or faults | Voters only | With read replicas |
+| --- | --- | --- |
+| Write p50 in `a`, `b`, `c`, ms | 52, 55, 71 | 82, 78, 82 |
+| Server cores | 1.4 | 2.8 |
+| Resident memory, with `cache_size_mb=256` | 3 x 1.5 GB | 6 x 1.5 GB |
+| Datagrams between regions | up to 9.5 MB/s | up to 26 MB/s |
+
+With the sale and near caches, write p50 in `c` is 87 to 90 ms. While its voter is down, a write crosses a link before its hold begins, and takes **160 to 170 ms**.
+
+## Stock clients through a rolling restart
+
+`benchmarks/stock-client-restart.sh` restarts every node of one shard while redis-py 4.3, Jedis and Lettuce read in each region, with default settings.
+Each client sends one `GET` at a time, so slow periods weigh little in the percentiles. One run per row, on 12 cores at 12, 70 and 62 ms; ranges span the nine clients.
+
+| | Failed reads | Backward reads | p50 ms | p99 ms | Longest read, ms |
+| --- | --- | --- | --- | --- | --- |
+| No read replicas | 18 | 0 | 0.2 to 0.4 | 0.9 to 1.9 | 1,045 to 9,188 |
+| One per region, all voters first | 0 | 0 | 0.4 to 0.7 | 5.1 to 18 | 86 to 143 |
+| One per region, each directly after its voter; 20 busy cores | 0 | 0 | 0.3 to 1.7 | 15 to 66 | 118 to 394 |
