@@ -18,7 +18,7 @@ public final class ImportJob {
 
   private final JobStore store;
   private final JobInput input;
-  private final Checkpoint startCheckpoint;
+  private Checkpoint startCheckpoint;
 
   /** The unfinished jobs that {@link #beginRun} deletes. */
   private final List<JobInput> replacedJobs;
@@ -159,12 +159,34 @@ public final class ImportJob {
     }
   }
 
-  /** Throws if another run has changed the checkpoint since {@link #beginRun}. */
-  void requireNoOtherRun() throws IOException, InterruptedException {
-    if (!startCheckpoint.equals(store.readCheckpoint(input))) {
-      throw new IllegalStateException(
-          "another run of this input is in progress or has just finished; this run wrote no row");
+  /** Returns whether no other run has changed the checkpoint since {@link #beginRun}. */
+  boolean isStartCheckpointStored() throws IOException, InterruptedException {
+    return startCheckpoint.equals(store.readCheckpoint(input));
+  }
+
+  /**
+   * Makes a resumed job start at the stored checkpoint. A new job keeps its own, which the next
+   * {@link #beginRun} stores again.
+   *
+   * @throws IllegalStateException if another run has finished or restarted the job
+   */
+  void adoptLateCheckpoint() throws IOException, InterruptedException {
+    Checkpoint checkpoint = store.readCheckpoint(input);
+    if (checkpoint == null) {
+      throw createConcurrentRunException();
     }
+    if (isResumed()) {
+      if (checkpoint.reservedRowCount() == 0
+          || checkpoint.confirmedRowCount() < startCheckpoint.confirmedRowCount()) {
+        throw createConcurrentRunException();
+      }
+      startCheckpoint = checkpoint;
+    }
+  }
+
+  static IllegalStateException createConcurrentRunException() {
+    return new IllegalStateException(
+        "another run of this input is in progress or has just finished; this run wrote no row");
   }
 
   void writeCheckpoint(Checkpoint checkpoint) throws IOException, InterruptedException {

@@ -118,8 +118,8 @@ public final class Importer {
    * @throws IllegalStateException if the job cannot continue without a decision of the operator
    */
   public Summary importRows(RowReader source) throws IOException, InterruptedException {
+    beginRun();
     Checkpoint checkpoint = job.getStartCheckpoint();
-    beginRun(checkpoint);
     ReadAheadReader parser = new ReadAheadReader(source, runtime, "currant-parser");
     LastRowFilter filter =
         new LastRowFilter(parser, batchRowCount, checkpoint.batchBoundaries(), this::addBoundary);
@@ -148,16 +148,31 @@ public final class Importer {
   }
 
   /** Returns once the job is recorded, and no attempt of an earlier run can be accepted. */
-  private void beginRun(Checkpoint checkpoint) throws IOException, InterruptedException {
+  private void beginRun() throws IOException, InterruptedException {
+    recordJob();
+    if (job.mayHaveAttemptsInFlight() && !awaitUnchangedCheckpoint()) {
+      // The last checkpoint of a killed run can arrive late. A live run keeps writing further ones.
+      job.adoptLateCheckpoint();
+      recordJob();
+      if (!awaitUnchangedCheckpoint()) {
+        throw ImportJob.createConcurrentRunException();
+      }
+    }
+  }
+
+  private void recordJob() throws IOException, InterruptedException {
     generations = cluster.fetchShardGenerations();
     if (job.isResumed()) {
-      GenerationCheck.requireNoLoss(checkpoint.generations(), generations, trustsRemovedShards);
+      GenerationCheck.requireNoLoss(
+          job.getStartCheckpoint().generations(), generations, trustsRemovedShards);
     }
     job.beginRun();
-    if (job.mayHaveAttemptsInFlight()) {
-      runtime.sleepNanos(BulkWriter.WRITE_DEADLINE.toNanos());
-      job.requireNoOtherRun();
-    }
+  }
+
+  /** Waits until earlier attempts have expired. Returns false if the checkpoint has changed. */
+  private boolean awaitUnchangedCheckpoint() throws IOException, InterruptedException {
+    runtime.sleepNanos(BulkWriter.WRITE_DEADLINE.toNanos());
+    return job.isStartCheckpointStored();
   }
 
   private void addBoundary(BatchBoundary boundary) {

@@ -262,16 +262,72 @@ class ImportJobTest extends ImportFixture {
   }
 
   @Test
-  void stopsIfAnotherRunIsInProgress() {
+  void stopsIfAnotherRunHasFinished() {
     interruptAtLastRow("a1", "b1");
     expiryWaitAction =
         () -> {
           expiryWaitAction = () -> {};
-          assertThatCode(() -> importRows("a1", "b1", "c1")).doesNotThrowAnyException();
+          assertThatCode(
+                  () -> {
+                    importRows("a1", "b1", "c1");
+                    openJob().deleteRecord();
+                  })
+              .doesNotThrowAnyException();
           node.setValue("c", "live");
         };
     assertThatThrownBy(() -> importRows("a1", "b1", "c1")).hasMessageContaining("another run");
     assertThat(node.getValue("c")).isEqualTo("live");
+  }
+
+  @Test
+  void stopsIfAnotherRunIsInProgress() {
+    interruptAtLastRow("a1", "b1");
+    interruptRunInNextWait(
+        () ->
+            interruptRunInNextWait(() -> node.setValue("c", "live"), "a1", "b1", "c1", "d1", "e1"),
+        "a1",
+        "b1",
+        "c1");
+    assertThatThrownBy(() -> importRows("a1", "b1", "c1", "d1", "e1"))
+        .hasMessageContaining("another run");
+    assertThat(getValues("c", "e")).containsExactly("live", null);
+  }
+
+  @Test
+  void stopsIfAnotherRunHasRestartedTheJob() {
+    interruptAtLastRow("a1", "b1");
+    node.setValue("a", "live");
+    expiryWaitAction =
+        () -> {
+          restarts = true;
+          assertThatCode(() -> openJob().beginRun()).doesNotThrowAnyException();
+        };
+    assertThatThrownBy(() -> importRows("a1", "b1")).hasMessageContaining("another run");
+    assertThat(node.getValue("a")).isEqualTo("live");
+  }
+
+  /** Bug 1115. */
+  @ParameterizedTest
+  @CsvSource({"false, live", "true, c1"})
+  void continuesAfterALateCheckpointOfTheInterruptedRun(boolean isRestart, String expectedValue)
+      throws Exception {
+    interruptAtLastRow("a1", "b1");
+    interruptRunInNextWait(() -> node.setValue("c", "live"), "a1", "b1", "c1", "d1");
+    restarts = isRestart;
+
+    importRows("a1", "b1", "c1", "d1");
+
+    assertThat(getValues("c", "d")).containsExactly(expectedValue, "d1");
+  }
+
+  /** Makes another run change the checkpoint, and then calls {@code nextAction}. */
+  private void interruptRunInNextWait(Runnable nextAction, String... values) {
+    expiryWaitAction =
+        () -> {
+          expiryWaitAction = () -> {};
+          interruptAtLastRow(values);
+          nextAction.run();
+        };
   }
 
   /** The input spans several read-ahead batches, so reservations are written within a segment. */
