@@ -1,5 +1,6 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.time.DeadlineClock.WallOffsets;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
@@ -19,9 +20,10 @@ public final class WallClockQuorum {
   private final LocalReplica local;
   private final PeerSet peers;
 
-  // For each voter: bounds of its wall time minus the local monotonic time.
+  // For each voter: bounds and an estimate of its wall time minus the local monotonic time.
   private final long[] lowestOffsets;
   private final long[] highestOffsets;
+  private final long[] estimatedOffsets;
 
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
   private long steppingEndNanos = Times.DISTANT_FUTURE;
@@ -33,6 +35,7 @@ public final class WallClockQuorum {
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
     this.highestOffsets = new long[local.config.replicaCount()];
+    this.estimatedOffsets = new long[local.config.replicaCount()];
   }
 
   /** A read replica adjusts only its deadline clock. */
@@ -47,8 +50,9 @@ public final class WallClockQuorum {
     if (majorityIndex < 0) {
       return;
     }
-    local.deadlineClock.setWallOffsets(
-        lowestOffsets[majorityIndex], highestOffsets[majorityCount - 1]);
+    local.deadlineClock.adjustToWallClocks(
+        new WallOffsets(lowestOffsets[majorityIndex], highestOffsets[majorityCount - 1]),
+        new WallOffsets(estimatedOffsets[majorityIndex], estimatedOffsets[majorityCount - 1]));
     if (local.config.isReadReplica()) {
       return;
     }
@@ -75,28 +79,47 @@ public final class WallClockQuorum {
 
   /** Returns the number of voters whose wall clock is known. */
   private int collectSortedOffsets(long nowNanos) {
+    long localOffset = local.clock.getWallOffsetNanos();
     int knownCount = 0;
     if (!local.config.isReadReplica()) {
-      lowestOffsets[0] = local.clock.getWallOffsetNanos();
-      highestOffsets[0] = lowestOffsets[0];
+      lowestOffsets[0] = localOffset;
+      highestOffsets[0] = localOffset;
+      estimatedOffsets[0] = localOffset;
       knownCount++;
     }
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       long sample = peer.clock.getReport(nowNanos);
       if (status != null && sample != WindowedMaximum.EMPTY) {
-        lowestOffsets[knownCount] =
-            status.wallOffsetNanos() + peer.clock.raiseToLowestOffset(sample, nowNanos);
-        highestOffsets[knownCount] =
-            status.wallOffsetNanos()
-                + (peer.clock.hasOffset(nowNanos)
-                    ? peer.clock.getHighestOffset(nowNanos)
-                    : sample + local.config.maxHoldNanos());
+        long lowest = status.wallOffsetNanos() + peer.clock.raiseToLowestOffset(sample, nowNanos);
+        long highest =
+            Math.max(
+                lowest,
+                status.wallOffsetNanos() + computeHighestOffset(peer, status, sample, nowNanos));
+        lowestOffsets[knownCount] = lowest;
+        highestOffsets[knownCount] = highest;
+        // Wall clocks usually agree, and links are usually symmetric.
+        estimatedOffsets[knownCount] =
+            lowest <= localOffset && localOffset <= highest
+                ? localOffset
+                : lowest + Math.min(highest - lowest, peer.getRoundTripNanos()) / 2;
         knownCount++;
       }
     }
     Arrays.sort(lowestOffsets, 0, knownCount);
     Arrays.sort(highestOffsets, 0, knownCount);
+    Arrays.sort(estimatedOffsets, 0, knownCount);
     return knownCount;
+  }
+
+  /** Returns an upper bound of the peer's monotonic time minus the local one. */
+  private long computeHighestOffset(Peer peer, PeerStatus status, long sample, long nowNanos) {
+    if (peer.clock.hasOffset(nowNanos)) {
+      return peer.clock.getHighestOffset(nowNanos);
+    }
+    // The echoed packet arrived after it was sent. Without one, the link's delay is a guess.
+    return status.echoSample() == WindowedMaximum.EMPTY
+        ? sample + local.config.maxHoldNanos()
+        : Times.computeMaxDrift(nowNanos - status.echoNanos()) - status.echoSample();
   }
 }

@@ -13,22 +13,40 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DeadlineClock {
   /**
-   * Bounds of the majority's wall time minus the local monotonic time. Within them, the shard keeps
-   * its earlier lead, so that the loss of a voter steps no clock.
+   * Wall times minus the local monotonic time. A majority of the wall clocks has reached {@code
+   * lowestNanos}, and a majority has not passed {@code highestNanos}.
    */
-  private record WallOffsets(long lowestNanos, long highestNanos, long earlierLeadNanos) {}
+  public record WallOffsets(long lowestNanos, long highestNanos) {
+    private long clampOffset(long offsetNanos) {
+      return Math.clamp(offsetNanos, lowestNanos, Math.max(lowestNanos, highestNanos));
+    }
+  }
+
+  private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
   private final HybridClock shardClock;
-  private volatile WallOffsets wallOffsets = new WallOffsets(Long.MIN_VALUE, Long.MAX_VALUE, 0);
+
+  /** The Unix time minus the local monotonic time. A step of the shard's time does not move it. */
+  private volatile long unixOffsetNanos = UNKNOWN_OFFSET;
 
   public DeadlineClock(HybridClock shardClock) {
     this.shardClock = shardClock;
   }
 
-  /** A majority of the wall clocks has reached the first offset, and not passed the second. */
-  public void setWallOffsets(long lowestNanos, long highestNanos) {
-    long leadNanos = computeLeadMillis(shardClock.getShardOffsetNanos()) * Times.MILLISECOND;
-    wallOffsets = new WallOffsets(lowestNanos, Math.max(lowestNanos, highestNanos), leadNanos);
+  /**
+   * Keeps the time as far as {@code bounds} allow, so that the loss of a voter steps no clock. A
+   * bound can be a link's delay away from the truth, so a clock that must step goes to the nearest
+   * of the {@code estimates}. Only the replica thread may call it.
+   */
+  public void adjustToWallClocks(WallOffsets bounds, WallOffsets estimates) {
+    long shardOffsetNanos = shardClock.getShardOffsetNanos();
+    long earlierNanos =
+        computeLeadMillis(shardOffsetNanos) == 0 ? shardOffsetNanos : unixOffsetNanos;
+    long boundedNanos = bounds.clampOffset(earlierNanos);
+    boolean mustStep =
+        unixOffsetNanos == UNKNOWN_OFFSET
+            || Math.abs(boundedNanos - earlierNanos) > HybridClock.MAX_FOLLOWING_LEAD_NANOS;
+    unixOffsetNanos = mustStep ? estimates.clampOffset(earlierNanos) : boundedNanos;
   }
 
   /** Returns the shard's time minus the Unix time; 0 while the shard follows its wall clocks. */
@@ -48,13 +66,8 @@ public final class DeadlineClock {
   }
 
   private long computeLeadMillis(long shardOffsetNanos) {
-    WallOffsets offsets = wallOffsets;
-    long leadNanos =
-        shardOffsetNanos
-            - Math.clamp(
-                shardOffsetNanos - offsets.earlierLeadNanos,
-                offsets.lowestNanos,
-                offsets.highestNanos);
+    long offsetNanos = unixOffsetNanos;
+    long leadNanos = offsetNanos == UNKNOWN_OFFSET ? 0 : shardOffsetNanos - offsetNanos;
     return Math.abs(leadNanos) <= HybridClock.MAX_FOLLOWING_LEAD_NANOS
         ? 0
         : leadNanos / Times.MILLISECOND;

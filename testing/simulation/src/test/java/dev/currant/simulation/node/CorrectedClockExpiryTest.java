@@ -150,7 +150,7 @@ class CorrectedClockExpiryTest {
     return new ScriptedCounter(shard);
   }
 
-  private static void restartWithCorrectedClocks(
+  static void restartWithCorrectedClocks(
       ScriptedShard script, int shardIndex, long errorNanos) {
     Shard shard = script.getCluster().getShard(shardIndex);
     stepWallClocks(shard, errorNanos);
