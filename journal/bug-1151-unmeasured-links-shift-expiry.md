@@ -19,6 +19,25 @@ That run was not traced. The cause below was found by reading, and then reproduc
 
 No run revived a key.
 
-**Status.** Open. An untried fix: when the clamp has to step the clock, choose the local wall clock if it lies within the bounds.
+## Fix
 
-**Test.** [unmeasured_links_shift_expiry.py](../testing/reproductions/unmeasured_links_shift_expiry.py). The measurement can succeed before the first deadline, so the script is not among the expected failures.
+| Option | Outcome |
+|---|---|
+| When the clamp must step, take the local wall clock if it lies within the bounds | Not built. Beside a dead voter, a wrong local clock is itself a bound, so 1 ms of noise at the other bound would step the time by that clock's whole error. |
+| Only replace the guessed upper bound by the echo's | Not built alone. The bound is then proven, but still one link delay ahead. |
+| **Proven bounds decide whether to step, and estimates decide where to** | Chosen. |
+
+A peer's estimate is the local wall clock if that lies within *this peer's* bounds, and otherwise its lower bound plus half a round trip.
+The first bounds after a start always count as a step, since a lead of 200 ms could otherwise hide inside them.
+
+`DeadlineClockErrorTest` restarts a voter on links that stay unmeasured, and compares its deadline clock with the true time every millisecond.
+The error was 354 to 378 ms. It is now within 5 ms, and within 30 ms if the voter's own wall clock is wrong too.
+The script with real nodes showed the bug only in some runs, and this test replaces it.
+
+## Bug 1300: a step of the shard's time moved the deadline clock
+
+Found by reading, during this fix. The clock kept its earlier *lead* within the bounds, so a step of the shard's time moved it too.
+Three wall clocks clamp that away. With one voter unreachable and another's wall clock ahead, the bounds are wide: a move from a shard that led by an hour put the deadline clock an hour ahead, which deletes keys.
+The clock now keeps its Unix time, and follows the shard's only while the lead counts as 0. `moveFromALeadingShardStepsNoDeadlineClock` failed with 3,599,996 ms.
+
+The cost, by reasoning: while the bounds are wide and the lead is not 0, the time runs on the local oscillator, and misses a stop of the local clock.

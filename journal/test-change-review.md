@@ -237,7 +237,7 @@ Before, the deadline was compared with the shard's time, which the expiry code d
 
 So a constant error is caught, but one that needs a fault, such as [bug 1151](bug-1151-unmeasured-links-shift-expiry.md), passes the seeds.
 The check also keeps the highest deadline clock so far, so one forward step excuses early expiries until the time has caught up. `d3564f7f` adds a third sample to a minimum, which is slightly weaker, and justified because that clock can step back.
-To restore it, compare the deadline clocks and stored leads with the true time in every run in which most wall clocks are correct. That is not done.
+To restore it, compare the deadline clocks and stored leads with the true time in every run in which most wall clocks are correct. [`MajorityWallTime`](bug-1114-seed-expires-a-key-early.md#an-independent-bound) now does that for the clients' observations.
 
 ### Other changes
 

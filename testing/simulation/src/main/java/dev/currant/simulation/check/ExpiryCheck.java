@@ -22,7 +22,12 @@ public final class ExpiryCheck {
    * @param endClock the highest clock of any node by the time of the reply
    * @param startUnixMillis the lowest deadline clock of such a node, at the request, its arrival or
    *     the reply
-   * @param endUnixMillis the highest deadline clock of any node by the time of the reply
+   * @param endUnixMillis the highest deadline clock of any node by the time of the reply, or the
+   *     time that a majority of the wall clocks has reached if that is higher
+   * @param earliestWallMillis every deadline up to this had passed at the request, by the machines'
+   *     clocks alone
+   * @param latestWallMillis no later deadline had passed at the reply, by those clocks
+   * @param latestFinalWallMillis the same for a final deadline
    */
   public record Observation(
       int keyIndex,
@@ -32,19 +37,30 @@ public final class ExpiryCheck {
       long endClock,
       long startUnixMillis,
       long endUnixMillis,
+      long earliestWallMillis,
+      long latestWallMillis,
+      long latestFinalWallMillis,
       Object request) {
     boolean hadExpiredAtStart(Entry row) {
-      return isExpiredAt(row.getAttributes(), startClock, startUnixMillis);
+      return isExpiredAt(row.getAttributes(), startClock, startUnixMillis)
+          || isDeadlineReachedAt(row.getAttributes(), earliestWallMillis);
     }
 
     boolean mayHaveExpiredByEnd(Entry row) {
-      return isExpiredAt(row.getAttributes(), endClock, endUnixMillis);
+      return isExpiredAt(row.getAttributes(), endClock, endUnixMillis)
+          && isDeadlineReachedAt(
+              row.getAttributes(),
+              row.getAttributes().isDeadlineFinal() ? latestFinalWallMillis : latestWallMillis);
     }
 
     private static boolean isExpiredAt(RowAttributes attributes, long clock, long unixMillis) {
       return attributes.isDeadlineFinal()
           ? attributes.isExpiredAt(clock, /* shardLeadMillis= */ 0)
-          : attributes.hasDeadline() && attributes.deadlineMillis() <= unixMillis;
+          : isDeadlineReachedAt(attributes, unixMillis);
+    }
+
+    private static boolean isDeadlineReachedAt(RowAttributes attributes, long unixMillis) {
+      return attributes.hasDeadline() && attributes.deadlineMillis() <= unixMillis;
     }
   }
 

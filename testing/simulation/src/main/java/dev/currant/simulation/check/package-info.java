@@ -16,6 +16,8 @@
  *       with that write's version.
  *   <li>{@code SESSIONS}: all seeds. Condition: A session never sees a version go backwards.
  *   <li>{@code CONFIDENCE}: all seeds. Condition: No answer states less than the requested p.
+ *   <li>{@code EXPIRY}: all seeds. Condition: A key has its value until its deadline and not after
+ *       it, by the nodes' clocks and within the bounds of {@code MajorityWallTime}.
  *   <li>{@code CERTAIN_READS}: all seeds. Condition: Path {@code quorum} is never stale.
  *   <li>{@code RECOVERY}: all seeds. Condition: Within 20 s of the traffic's end every node serves,
  *       every request has had exactly one outcome, and a write and a read succeed on every node.

@@ -7,6 +7,7 @@ import dev.currant.core.update.Update;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.ExpiryCheck;
+import dev.currant.simulation.check.MajorityWallTime;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
@@ -36,6 +37,7 @@ public final class ExpiryWorkload {
   private final Scenario scenario;
   private final Clients clients;
   private final SimulationContext context;
+  private final MajorityWallTime wallTime;
 
   /** Each gets its requests once. Replicas can alternate between two deadlines of a key. */
   private final Set<KeyDeadline> scheduledDeadlines = new HashSet<>();
@@ -50,6 +52,7 @@ public final class ExpiryWorkload {
     this.scenario = shard.getScenario();
     this.clients = clients;
     this.context = shard.getContext();
+    this.wallTime = new MajorityWallTime(shard.getCluster());
     this.quorumVersionsByKeyIndex = new long[scenario.getTotalKeyCount()];
   }
 
@@ -160,6 +163,7 @@ public final class ExpiryWorkload {
 
   private void sendCall(Call call, Consumer<Call> listener) {
     long startClock = sampleClocks();
+    long earliestWallMillis = wallTime.getEarliestMillis();
     call.observeUnixMillis(sampleDeadlineClocks());
     call.completionListener =
         _ -> {
@@ -178,7 +182,10 @@ public final class ExpiryWorkload {
                         startClock,
                         Math.max(highestClock, call.replySessionClock),
                         call.lowestUnixMillis,
-                        highestUnixMillis,
+                        Math.max(highestUnixMillis, wallTime.getReachedMillis()),
+                        earliestWallMillis,
+                        wallTime.getLatestMillis(),
+                        wallTime.getLatestFinalMillis(),
                         call));
           }
           listener.accept(call);

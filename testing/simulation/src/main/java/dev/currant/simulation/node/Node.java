@@ -168,7 +168,7 @@ public final class Node {
     return index;
   }
 
-  MachineClock getClock() {
+  public MachineClock getClock() {
     return clock;
   }
 

@@ -38,6 +38,11 @@ public final class MachineClock implements Clock, KernelClocks {
   private long wallSkewNanos;
   private IntervalClock intervalClock;
 
+  // Extremes of the run so far. A skew here includes slews and stops.
+  private long highestWallNanos = Long.MIN_VALUE;
+  private long highestSkewNanos = Long.MIN_VALUE;
+  private long lowestSkewNanos = Long.MAX_VALUE;
+
   public MachineClock(SimulationContext context, long wallSkewNanos) {
     this.context = context;
     this.runningTime = new StoppableTime(context);
@@ -114,11 +119,38 @@ public final class MachineClock implements Clock, KernelClocks {
   }
 
   public void stepWallClock(long stepNanos) {
+    recordExtremes();
     wallSkewNanos += stepNanos;
+  }
+
+  public long getHighestWallNanos() {
+    recordExtremes();
+    return highestWallNanos;
+  }
+
+  /** Returns the most by which the wall clock has led the true time. */
+  public long getHighestSkewNanos() {
+    recordExtremes();
+    return highestSkewNanos;
+  }
+
+  public long getLowestSkewNanos() {
+    recordExtremes();
+    return lowestSkewNanos;
+  }
+
+  /** Call it before the wall clock steps or changes its rate. */
+  private void recordExtremes() {
+    long wallNanos = readWallNanos();
+    long skewNanos = wallNanos - EPOCH_NANOS - context.getNowNanos();
+    highestWallNanos = Math.max(highestWallNanos, wallNanos);
+    highestSkewNanos = Math.max(highestSkewNanos, skewNanos);
+    lowestSkewNanos = Math.min(lowestSkewNanos, skewNanos);
   }
 
   /** Makes every clock but the raw one run {@code changePpm} faster than before. */
   public void changeSlew(long changePpm) {
+    recordExtremes();
     runningTime.changeSlew(changePpm);
     wallTime.changeSlew(changePpm);
   }
@@ -133,6 +165,7 @@ public final class MachineClock implements Clock, KernelClocks {
    * {@code includesWallClock} is set, the wall clock is stepped forward as the machine resumes.
    */
   public void stopClocksUntil(long endNanos, boolean includesWallClock) {
+    recordExtremes();
     runningTime.stopUntil(endNanos);
     bootTime.stopUntil(endNanos);
     if (includesWallClock) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bug 901: keys expire by the wall clocks, however far the shard's time is from them. */
@@ -101,6 +102,39 @@ class CorrectedClockExpiryTest {
     assertThat(counter.readValue(0)).isEqualTo(5);
   }
 
+  /** Known issue: see journal/bug-1301-clock-step-expires-final-rows-early.md. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void knownIssueQuickRestartExpiresAFinalRowEarly(boolean restartsVoter, boolean expectsValue) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 400, 400);
+    scenario.maxHoldNanos = 50 * MILLISECOND;
+    ScriptedShard shard = ScriptedCounter.startShard(scenario).shard();
+    shard.runFor(2000);
+    writeValue(shard, createTtlOptions(3000));
+    long deadlineMillis = getRow(shard).getAttributes().deadlineMillis();
+    shard.runFor(deadlineMillis - 700 - getTrueMillis(shard));
+    if (restartsVoter) {
+      shard.killNode(2, /* downMillis= */ 10);
+    }
+    shard.runFor(680);
+
+    assertThat(hasValue(shard, /* timeoutMillis= */ 10)).isEqualTo(expectsValue);
+  }
+
+  /** Known issue: see journal/bug-1302-restart-follows-one-wrong-clock.md. */
+  @Test
+  void knownIssueRestartedVoterOfALeadingShardFollowsItsWrongClock() {
+    ScriptedShard shard = startWithCorrectedClocks(HOUR).shard();
+    shard.getNode(0).getClock().stepWallClock(HOUR);
+    shard.getLink(0, 2).cutCount++;
+    shard.getLink(2, 0).cutCount++;
+    shard.killNode(0, /* downMillis= */ 2000);
+    shard.runFor(6000);
+
+    assertThat(shard.getReplica(0).getUnixMillis() - getTrueMillis(shard)).isGreaterThan(3_500_000);
+  }
+
   /** A token can come from a shard whose time leads. */
   @Test
   void tokenThatIsAheadDoesNotMakeAKeyOverdue() {
@@ -150,8 +184,7 @@ class CorrectedClockExpiryTest {
     return new ScriptedCounter(shard);
   }
 
-  static void restartWithCorrectedClocks(
-      ScriptedShard script, int shardIndex, long errorNanos) {
+  static void restartWithCorrectedClocks(ScriptedShard script, int shardIndex, long errorNanos) {
     Shard shard = script.getCluster().getShard(shardIndex);
     stepWallClocks(shard, errorNanos);
     shard.getVoters().forEach(Node::killProcess);

@@ -34,7 +34,7 @@ class DeadlineClockErrorTest {
     script.getNode(0).getClock().stepWallClock(localErrorMillis * MILLISECOND);
     script.killNode(0, /* downMillis= */ 2000);
     for (int step = 0; step < 120; step++) {
-      long extraDelayNanos = step % 4 * 5 * MILLISECOND;
+      long extraDelayNanos = step % 4 * 5L * MILLISECOND;
       script.changeLinksTo(0, link -> link.extraDelayNanos = extraDelayNanos);
       assertErrorWithin(script, script.getNode(0), /* durationMillis= */ 60, maxErrorMillis);
     }
@@ -67,7 +67,8 @@ class DeadlineClockErrorTest {
       script.runFor(1);
       NodeProcess process = node.getProcess();
       if (process != null && node.isServing()) {
-        long trueNanos = MachineClock.EPOCH_NANOS + script.getCluster().getShard(0).getContext().getNowNanos();
+        long trueNanos =
+            MachineClock.EPOCH_NANOS + script.getCluster().getShard(0).getContext().getNowNanos();
         errorsMillis.accept(process.getReplica().getUnixMillis() - trueNanos / MILLISECOND);
       }
     }
