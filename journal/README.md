@@ -30,7 +30,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [One clock for intervals](interval-clock.md)
 - [The estimator](estimator.md)
 - [The error budget](error-budget.md)
-- [Confidences behind long gaps](long-gap-confidence.md)
+- [Confidences behind long gaps](long-gap-confidence.md), and [the traffic that judges them](isolated-region-traffic.md)
 - [Shares of the error budget at any number of shards](budget-shares.md)
 - [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
@@ -68,6 +68,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Due times for reads without a token](due-times.md)
 - [Key reservations](key-reservations.md)
 - [Atomic updates in the core](atomic-updates.md)
+- [Expiry and the row format](expiry.md)
 - [Write admission](write-admission.md)
 - [Pacing ordinary writes](write-pacing.md)
 - [The cost of a write](write-cost.md)

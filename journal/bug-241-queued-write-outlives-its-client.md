@@ -1,6 +1,6 @@
 # Bug 241: a queued write replaced a later one after its client had closed
 
-**Found by** the developers, in a review of [bug 6's](bug-06-abandoned-write.md) remainders. It needs no fault.
+**Found by** a model, in a review of [bug 6's](bug-06-abandoned-write.md) remainders. It needs no fault.
 
 **How it showed.** Forty writes of 100 kB waited for a link of 100 Mbit/s. A client behind them timed out after 60 ms, closed, and wrote its key in another region. Its first write won 5 of 5 times, also through a forwarding node.
 

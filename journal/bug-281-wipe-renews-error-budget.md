@@ -1,6 +1,6 @@
 # Bug 281: a wipe during a power loss renewed a node's error budget
 
-**Found by** the developers, by reading. Shown in the simulation.
+**Found by** a model, by reading. Shown in the simulation.
 
 **How it showed.** All voters rebooted, one with an empty disk. That node at once estimated 12,206 reads, although its share may have been spent.
 

@@ -1,6 +1,6 @@
 # Bug 35: reads without a token went backwards
 
-**Found by** the developers, and shown on real processes by a model tester. **Fixed.** [Due times](due-times.md) later replaced the wait of step 1 for most rows.
+**Found by** a model, and shown on real processes by a model tester. **Fixed.** [Due times](due-times.md) later replaced the wait of step 1 for most rows.
 
 **How it showed.** A client alternates between two regions, or between two copies after `READONLY`, and passes no token. 14,108 of 60,576 reads went backwards at 9bc03b84.
 
@@ -54,7 +54,7 @@ The first fix left two ways to go backwards, and each was a choice between two p
 
 ## Cost
 
-**Large for stock clients that read hot keys.** The median `GET` of a constantly written key takes 52 ms instead of 0.12 ([method](cost-of-fixes.md)). That misses the brief's 10 ms for a flash sale read with plain `GET`.
+**Large for stock clients that read hot keys.** The median `GET` of a constantly written key takes 52 ms instead of 0.12 ([method](cost-of-fixes.md)). That misses the target of 10 ms for a flash sale read with plain `GET`.
 A read of a key that was not written within the last hold does not wait, unless its slot is written constantly and the key was written since that began. A hot value of over 1 KiB waits twice, and a `GET` behind an `EXISTS` of its key waits for that first. With one voter dead and another's disk stalled, such reads fail for keys with an unconfirmed write.
 `hold_tokenless_reads=false` restores the former latency, and the bug.
 

@@ -12,7 +12,7 @@ A model's review of the test history found them.
   The cut of the rate at a queue beside reads passes.
 
 **Fixed later: bulk writes did not fill a fast bottleneck.** The other case requires 90% of its capacity without reads. Single bulk writes of 4 KiB reach 106% of the rate of ordinary writes at 16 packets per millisecond, and 50% at 32, or 52% over 90 s.
-That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails, and this round does no speed work. The test is `BulkRateTest.fillsAFasterBottleneckWithoutReads`.
+That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails. The test is `BulkRateTest.fillsAFasterBottleneckWithoutReads`.
 Bulk writes get a third of the link's rate, and a queue cuts that rate back to about the capacity. With two thirds while there are no reads, they reached 98, 104 and 102% at 16, 32 and 64 packets per millisecond.
 That change came with the [pacing of ordinary writes](write-pacing.md).
 

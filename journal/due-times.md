@@ -3,7 +3,7 @@
 ## Problem
 
 The fix of [bug 35](bug-35-reads-without-token.md) made a read without a token wait one hold for a new row. A plain `GET` of a constantly written key took 55 ms, and so did every reply behind it on a shared connection.
-The brief allows 10 ms. The promise had to stay: such reads do not go backwards across connections or regions.
+The target is 10 ms. The promise had to stay: such reads do not go backwards across connections or regions.
 
 ## The rule
 

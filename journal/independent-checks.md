@@ -124,7 +124,7 @@ Untried leads:
 - If `BulkWriter`'s listener throws inside `writeRow`, that row is neither written nor reported.
 - `measureSilenceMillis` allows no round trip, so a FIN behind a full congestion window may get writes refused.
 
-## Runs by the developers on the merged code
+## Further runs on the merged code
 
 | Commit | Run | Result |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ keys, since anyone who may send it may also scan them. The port is off by defaul
 ## Draining
 
 The guess was that closing idle connections at SIGTERM leaves writes on the network `UNKNOWN`, so a node now first serves for
-`drain_delay_ms` while it reports that it is not ready. `benchmarks/rolling-restart.sh` restarts all three nodes under 20,000 reads/s
+`drain_delay_ms` while it reports that it is not ready. A script, since replaced by the fault `rolling_restart` of `bench`, restarted all three nodes under 20,000 reads/s
 and 1,000 writes/s with 1 s deadlines. It ran on cores 22-31 of 32 vCPUs of AMD EPYC, which other work oversubscribed (load average 25 to 65).
 
 | Commit | `drain_delay_ms` | Failed of 945,000 read requests, seeds 1, 2, 3 | Failed of 90,000 writes |

@@ -516,7 +516,7 @@ So no repair was needed. But anti-entropy could have hidden a real loss from the
 | And 2% loss, 10 ms of jitter and short pauses (`alternate_misses_and_hits`) | 20 with read replicas, 1 without |
 
 ## Purging, moving slots and key turnover
-The phases were written from the issue, the interface and the authors' notes, before the features ran. Four gaps in the traffic and the checks had to close first:
+The phases were written from the features' specifications, before the features ran. Four gaps in the traffic and the checks had to close first:
 
 - Every delete followed its write at once, so no old disk held a row that could return. `turnover_load.py` deletes after up to 30 s, rewrites or backfills around the purge, and reads for a minute more.
 - A lost row reads as nil with the purge bound, which is *higher* than its version, so every comparison of versions passes. `check_purged_keys` demands a delete between the two.

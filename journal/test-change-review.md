@@ -198,7 +198,7 @@ A model that wrote none of these changes reviewed their diffs. It ran none of th
 | `fc675cdd`: the floor of `WriteOverloadTest` falls from 36,000 to 31,500 writes/s | Weaker, for an intended trade-off: new cases require that under 1% of the reads wait at that rate. |
 | `fc675cdd`: `BulkRateTest` | Stricter in form. Its reference is the rate of ordinary writes, which that commit paces, so it should also have an absolute floor. |
 | `7a2da608`: 10 smaller packets per millisecond; the MTU script | As strict in bytes. The script has a smaller MTU and a quorum read, but observes only 6 s for a limit of 5. |
-| `baeb2625`: `StoppedClockTest` sums three seeds | Slightly weaker: seed 1 alone fails, at 47% against 50. By the author's figures its hits in the partition fell by 2%, and its healthy ones rose by 20%. |
+| `baeb2625`: `StoppedClockTest` sums three seeds | Slightly weaker: seed 1 alone fails, at 47% against 50. By the commit's figures its hits in the partition fell by 2%, and its healthy ones rose by 20%. |
 | `7bbb0226`, `ac9d3fe2`, `355eb48d`, `16c5fc08` | As strict. Each changes the setup so that the trigger occurs again. |
 | `9f584da6`: `upgrade-mixed` | Replaced by checks of the supported upgrade. It no longer checks that nodes of 0.1.0 and later ones refuse each other. |
 | `df155730`: the cut in `checkout-faults.yaml` comes first | Justified if the overlap left no quorum, as its author reports. The author had not rerun it. |

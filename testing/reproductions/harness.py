@@ -5,7 +5,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 
 LAUNCHER = os.environ.get("CURRANT_LAUNCHER", "./currant")
 DEFAULT_RTT_MS = {"ab": 12, "ac": 70, "bc": 62}

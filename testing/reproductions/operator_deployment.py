@@ -36,14 +36,14 @@ def wait_until(condition, timeout_seconds, interval_seconds=0.1):
 
 
 class TlsConnection(Connection):
-    def __init__(self, address, ca_file, password, timeout_seconds=10):
+    def __init__(self, address, ca_file, password, timeout_seconds=10, server_name=None):
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if ca_file:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             context.load_verify_locations(ca_file)
-            self.socket = context.wrap_socket(self.socket, server_hostname=host)
+            self.socket = context.wrap_socket(self.socket, server_hostname=server_name or host)
         self.reader = self.socket.makefile("rb", 1 << 18)
         reply = self.execute_command("AUTH", password)
         if reply != "OK":

@@ -20,10 +20,6 @@ final class GapBuckets {
     return BUCKET_BY_MILLIS[(int) (Math.max(0, gapNanos - 1) / Times.MILLISECOND)];
   }
 
-  static long getUpperEdgeNanos(int bucket) {
-    return UPPER_EDGE_MILLIS[bucket] * Times.MILLISECOND;
-  }
-
   private static byte[] buildLookupTable() {
     byte[] table = new byte[UPPER_EDGE_MILLIS[COUNT - 1]];
     byte bucket = 0;

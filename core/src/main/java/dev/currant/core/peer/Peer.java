@@ -180,10 +180,6 @@ public final class Peer {
     return receipts.getNewestSendNanos();
   }
 
-  public long getStatusSendNanos() {
-    return statusSendNanos;
-  }
-
   /** Returns the longest hold that the peer promises to any member. */
   public long getPromisedHoldNanos() {
     return promisedHoldNanos;
@@ -207,11 +203,6 @@ public final class Peer {
 
   public long getRoundTripNanos() {
     return roundTripNanos;
-  }
-
-  /** Returns the time since the last packet arrived. */
-  public long getSilenceNanos(long nowNanos) {
-    return nowNanos - lastContactNanos;
   }
 
   public boolean isReachable(long nowNanos) {

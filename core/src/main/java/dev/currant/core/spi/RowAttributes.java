@@ -100,42 +100,9 @@ public record RowAttributes(
         finalLeadMillis);
   }
 
-  public RowAttributes withHash(boolean hash) {
-    return new RowAttributes(
-        isResult,
-        hash,
-        deadlineMillis,
-        isDeadlineFinal,
-        sequence,
-        originalVersion,
-        finalLeadMillis);
-  }
-
   /** The new deadline is not final. */
   public RowAttributes withDeadline(long newDeadlineMillis) {
     return new RowAttributes(
         isResult, isHash, newDeadlineMillis, false, sequence, originalVersion, 0);
-  }
-
-  public RowAttributes withFinalDeadline() {
-    return new RowAttributes(
-        isResult,
-        isHash,
-        deadlineMillis,
-        hasDeadline(),
-        sequence,
-        originalVersion,
-        finalLeadMillis);
-  }
-
-  public RowAttributes withSequence(long newSequence) {
-    return new RowAttributes(
-        isResult,
-        isHash,
-        deadlineMillis,
-        isDeadlineFinal,
-        newSequence,
-        originalVersion,
-        finalLeadMillis);
   }
 }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // No holder modifies the array.
 public record UpdateReply(long version, Status status, long number, byte @Nullable [] value) {
-  private static final int OVERHEAD_BYTES = 32;
-
   /** Only {@link #APPLIED} changes the row. The ordinals are part of the peer protocol. */
   public enum Status {
     APPLIED(null, ""),
@@ -58,10 +56,5 @@ public record UpdateReply(long version, Status status, long number, byte @Nullab
   /** Returns whether the update changed the row. */
   public boolean isApplied() {
     return status == Status.APPLIED;
-  }
-
-  /** Returns an upper bound of the encoded size. */
-  public int getSizeBytes() {
-    return OVERHEAD_BYTES + (value == null ? 0 : value.length);
   }
 }

@@ -180,10 +180,6 @@ public final class TcpSocket {
     notifyListener();
   }
 
-  public InetSocketAddress getLocalAddress() {
-    return host.getAddress();
-  }
-
   public InetSocketAddress getRemoteAddress() {
     return peer.host.getAddress();
   }

@@ -21,8 +21,4 @@ public enum Geometry {
   void applyTo(Scenario scenario) {
     scenario.setRoundTripsMillis(abMillis, acMillis, bcMillis);
   }
-
-  int getLongestRoundTripMillis() {
-    return Math.max(acMillis, bcMillis);
-  }
 }
