@@ -21,6 +21,10 @@
   {{- /* JSON has no exponent for a large integer, unlike Go's default format. */}}
   {{- $_ := set $settings $name (kindIs "string" $value | ternary $value (toJson $value)) }}
 {{- end }}
+{{- /* Helm reads an unquoted off as the boolean false. */}}
+{{- if eq (get $settings "ack_hold") "false" }}
+  {{- $_ := set $settings "ack_hold" "off" }}
+{{- end }}
 {{- range $name, $podCount := $podCounts }}
 {{- $firstPod := get $pods (printf "%s-0" $name) | default dict }}
 {{- range $shard := until (int $podCount) }}

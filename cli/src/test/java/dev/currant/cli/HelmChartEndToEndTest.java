@@ -72,7 +72,7 @@ class HelmChartEndToEndTest {
     configureCluster(2, 1, 7400);
     Path valuesFile =
         Files.writeString(
-            directory.resolve("values.yaml"), "settings: {repair_rows_per_second: 20000000}");
+            directory.resolve("values.yaml"), "settings: {repair_rows_per_second: 20000000, ack_hold: off}");
 
     List<JsonNode> objects = renderChart("--values", valuesFile);
 
@@ -83,6 +83,8 @@ class HelmChartEndToEndTest {
         .allMatch(
             set ->
                 set.at("/spec/template/spec/containers/0/env").toString().contains("\"20000000\""))
+        .allMatch(
+            set -> set.at("/spec/template/spec/containers/0/env").toString().contains("\"off\""))
         .allMatch(
             set ->
                 set.at("/spec/template/spec/containers/0/image")
