@@ -72,7 +72,8 @@ class HelmChartEndToEndTest {
     configureCluster(2, 1, 7400);
     Path valuesFile =
         Files.writeString(
-            directory.resolve("values.yaml"), "settings: {repair_rows_per_second: 20000000, ack_hold: off}");
+            directory.resolve("values.yaml"),
+            "settings: {repair_rows_per_second: 20000000, ack_hold: off}");
 
     List<JsonNode> objects = renderChart("--values", valuesFile);
 
