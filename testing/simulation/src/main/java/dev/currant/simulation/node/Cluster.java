@@ -156,9 +156,9 @@ public final class Cluster {
     stepListener = listener;
   }
 
-  /** Schedules a fault, other than an old disk, in one shard. */
+  /** Schedules a fault in one shard. */
   public void scheduleFault(int shardIndex, Fault fault) {
-    new FaultInjector(getShard(shardIndex)).scheduleFault(fault, null, () -> {});
+    new FaultInjector(getShard(shardIndex)).scheduleFault(fault, () -> {});
   }
 
   BitSet selectInitialSlots(int shardIndex) {

@@ -22,18 +22,18 @@ public final class FaultInjector {
 
   /** Schedules every fault. {@code changeListener} runs after each start and end. */
   public void scheduleFaults(Runnable changeListener) {
-    EventQueue events = context.events();
-    for (Fault fault : shard.getScenario().faults) {
-      if (fault.kind() == FaultKind.OLD_DISK) {
-        events.scheduleAt(fault.startNanos() - fault.magnitude(), () -> takeBackup(fault));
-      }
-      scheduleFault(fault, null, changeListener);
-    }
+    shard.getScenario().faults.forEach(fault -> scheduleFault(fault, changeListener));
   }
 
-  /**
-   * As {@link #scheduleFaults}, for one fault. The node gets {@code oldDisk} unless that is null.
-   */
+  /** As {@link #scheduleFaults}, for one fault. */
+  void scheduleFault(Fault fault, Runnable changeListener) {
+    if (fault.kind() == FaultKind.OLD_DISK) {
+      context.events().scheduleAt(fault.startNanos() - fault.magnitude(), () -> takeBackup(fault));
+    }
+    scheduleFault(fault, null, changeListener);
+  }
+
+  /** Takes no backup. The node gets {@code oldDisk} unless that is null. */
   void scheduleFault(Fault fault, @Nullable Disk oldDisk, Runnable changeListener) {
     EventQueue events = context.events();
     if (oldDisk != null) {
