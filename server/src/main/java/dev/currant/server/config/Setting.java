@@ -69,7 +69,7 @@ public enum Setting {
   METRICS_PORT(
       NONE,
       createInteger(1, 65_535).allowNone(),
-      "The HTTP port of `/metrics`, `/health` and `/ready`."),
+      "The port of the [HTTP endpoints](monitoring.md#http-endpoints), such as `/metrics`."),
   METRICS_HOST(
       "127.0.0.1",
       createText("a host name or an IP address"),
@@ -85,11 +85,11 @@ public enum Setting {
   REPLICA_COUNT(
       AUTO,
       createInteger(1, Limits.MAX_REPLICA_COUNT).allowAuto(),
-      "N. Must equal the number of regions in the topology, which `auto` uses."),
+      "N, the number of voters of a shard. It must equal the number of regions in the topology, which `auto` uses."),
   WRITE_QUORUM(
       AUTO,
       createInteger(1, Limits.MAX_REPLICA_COUNT).allowAuto(),
-      "W, a majority of N; `auto` is the smallest. Must be the same on all replicas of a shard."),
+      "W, the number of voters that must store a write. It must be a majority of N, and the same on all nodes of a shard. `auto` is the smallest majority."),
   ACK_HOLD(
       "always",
       createEnum(AckHold.values()),
@@ -98,15 +98,15 @@ public enum Setting {
   READ_FAN_OUT(
       "lazy",
       createEnum(ReadFanOut.values()),
-      "Whether a read asks other replicas only when the gate refuses, or at once."),
+      "Whether a read asks other replicas only when its own copy is in doubt (`lazy`), or at once."),
   CLOCK_ERROR_MS(
       formatMillis(ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS),
       createDecimal("0", "1000"),
-      "The assumed bound on wall-clock disagreement or on link asymmetry."),
+      "The bound of the [timing assumption](guarantees.md#assumptions): how far two wall clocks, or the delays of a link's two directions, may differ."),
   HEARTBEAT_MS(
       AUTO,
       createDecimal("0.1", "100").allowAuto(),
-      "The interval between watermarks and between flushes, which [can grow to 8 between distant regions](architecture.md#heartbeats). `auto` is 2, or 8 on a machine with one core and in a local cluster with over 15 nodes and under a core for each, which saves CPU time and slows writes."),
+      "The shortest interval between [heartbeats](architecture.md#heartbeats), and so between flushes. A longer one saves CPU time and slows writes. `auto` is 2. It is 8 on a machine with one core, and in a local cluster that has over 15 nodes and fewer cores than nodes."),
   IDLE_HEARTBEAT_MS(
       formatMillis(IdlePolicy.DEFAULT.heartbeatNanos()),
       createDecimal("0", "40"),
@@ -115,7 +115,7 @@ public enum Setting {
   BUSY_HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
-      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. A small write in the shard is as busy as nine reads. Reads then survive longer stalls, and writes take about 20 ms longer. Reads without `SESSION` get at most 14 ms of it."),
+      "A busy node adds up to this much to `hold_margin_ms`, so that its reads need not wait after a stall. Writes then take about 20 ms longer. The addition grows from none at 150,000 reads/s to all at 450,000, where a small write in the shard counts as nine reads. Reads without `SESSION` gain from only its first 14 ms."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
@@ -131,7 +131,7 @@ public enum Setting {
   MAX_ESTIMATE_GAP_MS(
       formatMillis(ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS),
       createDecimal("0", "10000"),
-      "No read is estimated behind a longer gap. 0 disables the estimator."),
+      "The longest gap in the watermarks at which a read may be answered by an estimate. 0 disables estimates."),
   STREAM_BUFFER_MB(
       Integer.toString(ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES >> 20),
       createInteger(4, 1024),
