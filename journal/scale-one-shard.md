@@ -82,3 +82,8 @@ Choosing machines by `check-network` did not help: clients with 0.1 to 0.3 cores
 - **1112: writes get `BUSY` on noisy hosts.** With `a0` down, `b0` coordinates 10,000 writes/s, which is above `WritePacer`'s floor; that floor was chosen for 8 shards. But run 5 refused writes at 5,000 a second per voter, while `c0` lagged by up to 6 s. [Its writes had probably failed over too](bug-1112-failover-exceeds-floor.md). The floor now rises after a failover, which has run only on virtual time.
 - **1113: a link that becomes faster stops local reads.** In run 6, four nodes logged at once that their clock had lost 8 ms or the link from `c0` had become faster. Their gaps were infinite for about 2 s, and 2.5% of the run's reads in `a` and `b` needed a quorum. A standing queue at `c0` that drained would explain it, and [reproduces a shorter gap](bug-1113-faster-link-stops-local-reads.md) on virtual time.
 - Plain reads go only to the voter, and so have no second copy to hedge with. `stock_routing: read_replica` was not tried.
+
+## Third rehearsal
+The questions, before the full size is borrowed: do the fixes of bugs 1110 and 1112 hold on separate machines, does a lost machine get rebuilt under load, do plain reads fare better at read replicas, and does `poll-while-idle` work as committed?
+Each failure of these would spoil a run on four times the machines.
+The rule, fixed before the start: 6 node machines, 12 client machines and a hub. With polling on, a machine is exchanged once if one `check-network` reports over 0.2 cores of steal time. Nothing is exchanged after the load.
