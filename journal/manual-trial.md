@@ -37,3 +37,16 @@ The same model then read every page as a reference.
 - Commands that only the tools send, and `MAXVERSION`, moved from `commands.md` to `client-protocol.md`.
 - The thresholds by which a node tells a half-close from a timeout are now only in `AbandonmentDetector` and [bug 6](bug-06-abandoned-write.md).
 - Two pages compared Currant with Valkey, with different ratios. Figures of old builds moved to [a file of their own](earlier-figures.md). Their benchmarks need 6 to 32 idle cores, and were not repeated.
+
+It also ran the operator's pages on three nodes with TLS: deployment, a named user, import, export, changes, backup, a password's rotation and monitoring. All worked as written.
+
+## Leftovers
+
+| Search | Found |
+|---|---|
+| Methods and fields that no compiled class refers to | Nine methods, now deleted. The unused ones in the client are its public API. |
+| Settings that no code reads | None |
+| Names in the docs and in comments that the source lacks | One renamed method in a test's comment |
+| Scripts and scenarios that nothing names | `benchmarks/rolling-restart.sh`, which a fault of `bench` had replaced. Five other scripts are now in `benchmarking.md`. |
+| Runs of six equal lines | A second RESP client in the network reproductions, now deleted. The others are fixtures of tests, options of commands and short overrides, and stay. |
+| Planted bugs whose text no longer occurs in the source | 2 of 241, at which `run-planted-bugs` stopped. Both were adapted, and compile. Neither failed in the first 400 seeds; the importer's once took 579. |

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Clock stops that an equal delay of the incoming packets hides. Unlike in {@link
  * StoppedClockTest}, the hold margin exceeds the deduction of {@code
- * PeerClock.computeHiddenRiseNanos}, so only {@code ClockConfirmation} prevents stale reads.
+ * PeerClock.getHighestPromiseOffset}, so only {@code ClockConfirmation} prevents stale reads.
  * Clients reconnect often, since their clocks reveal the stop on older connections.
  */
 class HiddenClockStopTest {
