@@ -130,6 +130,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [Independent checks, and untried leads](independent-checks.md)
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)
 - [A check of compression, TLS, expiry and the rolling upgrade](check-of-compression-and-upgrades.md)
+- [A check of bulk loads, catch-up and upgrades](check-of-bulk-loads-and-upgrades.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
 - [Building the catalog from the manual alone](manual-trial.md)
 - [Contradictions between the documents](contradictions.md)

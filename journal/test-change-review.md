@@ -258,3 +258,36 @@ To restore it, compare the deadline clocks and stored leads with the true time i
 | `eee0663b`: `ExcludedSurvivorTest` erases both disks first | As strict. The assertion is unchanged, and the earlier order let a voter with its rows answer. |
 | `70d1f0f8`: `UpdateCommandsTest` warms up | As strict as before `af7b979c`, whose resends it removes. It no longer meets cold code. |
 | `94044c7b`, `1b216414`: narrower exemptions | Stricter by their descriptions; their diffs were not reviewed again. |
+
+## The write floor and reading regions (`53b19273`, `5fb29481`)
+
+A model that wrote neither change reviewed them.
+
+### The 5% in `StallingVoterWriteTest`
+
+**Verdict: sound.** The test is new, so it replaces no stricter one. Five seeds gave the same count. With planted changes of `WritePacer`, these many of 6,000 reads waited, against a limit of 300:
+
+| Planted change | Waiting reads | Result |
+| --- | --- | --- |
+| None | 87 | Passes |
+| The ordinary floor is 1.1 times as high | 297 | Passes |
+| 1.2 times | 1,039 | Fails |
+| 1.5 times, as if the failover floor always applied | 2,000 | Fails |
+| The failover floor is twice as high | 293 | Passes |
+| Ten times | 588 | Fails |
+| No failover floor | 87 | Both failover cases fail |
+
+So it catches the mistake that it was written for, but not a tripling of the waiting reads. A limit of 2% would. The 5% guards against a regression, and does not show a p99 of 10 ms: 1.45% of the reads already wait in this overload.
+
+### Two hops for sessions in a reading region
+
+Reviewed by reading. **Verdict on `LimitChecker`: justified in kind, but looser than its reason.** It changes only a latency limit, for session reads in a reading region during a node's fault, which no earlier scenario had.
+
+- It allows twice the region's longest link delay: 140 ms in `reading-region.yaml`. With `a0` dead, the slowest path is from `b` through `c` to `d`, 31 + 70 = 101 ms, and the run measured 96. A regression of about 40 ms would pass.
+- It also applies if the faulty node is a read replica or belongs to another shard, where one hop of 70 ms suffices.
+- It was raised after a run had missed it, and no test of `bench` covers it.
+
+The exact tolerance is the slowest path through two live voters, and only while a voter of the key's shard is faulty. That is not done. `ReadingRegionTest` does use the exact path for the writes' latency, with a lower and an upper bound.
+
+**Verdict on `OrderPromises`: as strict.** It has no limit of hops. Its exemption for regions without a read replica now looks up each read replica's region, instead of inferring it from their number.
+That gives the same result in every earlier scenario, and does not exempt a reading region.
