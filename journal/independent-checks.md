@@ -179,6 +179,22 @@ One tester used the archive on two cores, and found no broken promise.
 The cause was not confirmed. Not tried: cuts during a slot move or a purge, a restart during a cut on an old disk, and one's own certificates.
 One lead comes from reading: `RemoteAnswers` keeps a row even if its session's imported token hides the reply's clock, in which case the near cache does not. Another session that gets the row could then export a token that does not cover it. That became [bug 1250](bug-1250-shared-remote-row-is-not-covered.md).
 
+## Reads, sessions and operations, at 5deffec6
+
+One tester had four cores, mostly beside other work, and so judged neither latency nor availability. It found [1360](bug-1360-cache-hit-exports-incomplete-token.md) by reading, and [1361](bug-1361-update-errors-are-not-counted.md) and [1362](bug-1362-chart-passes-off-as-false.md) by use.
+
+| Area | Tried without a find |
+| --- | --- |
+| Recorded loads | 13 runs of 70 to 150 s at 1% loss, with 167 faults: 8.0 million versioned reads, of which 1.7 million were near-cache hits and 274,000 fallbacks; 739,000 plain reads; 68,000 writes of Java clients. Sessions moved between Java clients, RESP connections and regions. Ten runs also had mixed pipelines, and values of up to 30 kB. |
+| Their faults | Cuts, one-way cuts, burst loss, pauses that end in a cut, and restarts in a cut on the same, an empty and an old disk. Beside them: 24 reshards, a retention of 10 s, read replicas and a reading region that came and went, changing key patterns, and one rotation. One run each had `ack_hold=off` and `adaptive`. |
+| Their checker | Sessions, the order on a connection, values, staleness of proven answers, the order of plain reads, expiry, stated confidences and refused writes. It reported versions that were lowered on purpose. |
+| Named users | The commands of `COMMAND` with 16 argument lists, tagged and untagged, and scans over two shards before and after a move |
+| The chart | See [Containers](../docs/containers.md#what-was-tested). |
+| Metrics | Every dashboard query ran. At 200 reads/s and 20 writes/s, they gave 211 and 20.1. The client's counters of hits and misses were exact. Its read timer counted 198 requests for 64 misses, since it includes background reads. |
+
+The loads did not find 1360, since any reply to a session without a token repairs its client's token.
+Not tried: clock faults, `replace-node`, other numbers of regions, and `CHANGES` with key patterns. In three runs with one node paused, `cluster reshard --dir` took over a minute for a move of 17 s; the cause was not examined.
+
 ## Untried leads
 
 All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried, and others became bugs 280, 342 to 344, 350, 380, 392 and 394.

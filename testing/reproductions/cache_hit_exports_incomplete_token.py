@@ -1,9 +1,10 @@
 """Bug 1360: a session gets a read replica's row from the near cache, and then an older one from the voter.
 
-Usage: SCRIPT BASE_PORT NEW_DIRECTORY [--control] [--no-cut]
+Usage: SCRIPT BASE_PORT NEW_DIRECTORY [--control] [--no-cut] [--move]
 
 The voter c0 is paused during a write, and resumes in a cut, or with --no-cut on healthy links. In the control, the
-session that fills the cache imports no token. `java` must be a JDK 25. The exit code is 1 if the bug shows.
+session that fills the cache imports no token. With --move, there is no read replica, and the key moves to c1
+during the pause. `java` must be a JDK 25. The exit code is 1 if the bug shows.
 """
 import os
 import signal
@@ -14,7 +15,7 @@ import time
 from harness import LAUNCHER, Cluster, ErrorReply
 from operator_deployment import print_log, run_script
 
-KEY = "price"
+KEY = "{b}price"  # Slot 3300, in the first of two shards.
 EXPORTER_SOURCE = os.path.join(os.path.dirname(os.path.abspath(__file__)), "CacheHitExporter.java")
 
 
@@ -40,19 +41,24 @@ def export_hit_token(exporter: subprocess.Popen[str]) -> str:
 
 
 def check_session_order(base_port: int, directory: str, is_control: bool) -> bool:
-    with Cluster(base_port, directory, "--read-replicas", "1", "--set", "warm_up=false") as cluster:
+    moves_key = "--move" in sys.argv
+    layout = ("--shards", "2") if moves_key else ("--read-replicas", "1")
+    with Cluster(base_port, directory, *layout, "--set", "warm_up=false") as cluster:
         write_value(cluster, KEY, "old")
         voter = cluster.connect_node("c0")
         if voter.execute_command("CGET", KEY, "CONFIDENCE", 1, "DEADLINE", 20000)[0] != "old":
             raise RuntimeError("c0 did not return the first value")
-        exporter = start_exporter(cluster.get_node("c0-r1")["addresses"]["c"], imports_token=not is_control)
+        address = cluster.get_node("c1" if moves_key else "c0-r1")["addresses"]["c"]
+        exporter = start_exporter(address, imports_token=not is_control)
 
         cluster.signal_node("c0", signal.SIGSTOP)
         try:
             # After this much backlog, the peers stop streaming to the silent voter.
             time.sleep(1)
             for index in range(8):
-                write_value(cluster, f"other:{index}", os.urandom(128 << 10))
+                write_value(cluster, f"{KEY}:{index}", os.urandom(128 << 10))
+            if moves_key:
+                cluster.run_cluster_command("reshard", "--shards", "2", "--isolate-slot", "0")
             write_value(cluster, KEY, "new")
             token = export_hit_token(exporter)
             if "--no-cut" not in sys.argv:
