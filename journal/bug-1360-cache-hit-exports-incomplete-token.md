@@ -1,6 +1,6 @@
 # Bug 1360: a near-cache hit exports a token that does not cover a read replica's row
 
-Open. It breaks promise 4: a session goes backwards. A model found it by reading the fix of [bug 1250](bug-1250-shared-remote-row-is-not-covered.md). Release 0.2.0 has the same merge; it was not run.
+Fixed. It broke promise 4: a session went backwards. A model found it by reading the fix of [bug 1250](bug-1250-shared-remote-row-is-not-covered.md). Release 0.2.0 has the same merge; it was not run.
 
 ## Symptom
 Voter `c0` is paused while a key is written. A user reads the key at `c0-r1` through one Java client, and then through a second one, with the token in a cookie. That fills the second client's near cache.
@@ -23,5 +23,11 @@ Any reply that no imported token hides repairs the client's token, if its commit
 - The fence clock of a slot move, and the start clock of a replaced node, are in another region's entry too. An imported token hides them in the same way, without any read replica.
 - The session need not leave the client: its own reads carry the same token once the version is forgotten or has been missed.
 
+## Fix
+A reply is now shared only if the client's token covers all of its entries. A clock above the session's own token comes from a node, so the client's highest clock is real. If no entry of the reply exceeds it, the whole reply is merged, hidden entries included. Otherwise its rows are neither cached nor shared.
+A forged token can so raise an entry only to a clock that some node has reached. The client no longer needs to know which entry holds the answering node's clock, which also covers reading regions.
+
+Capping the hidden entries at the answering node's clock was rejected on paper: a move's fence clock can come from a source whose clock is ahead.
+
 ## Test
-`VersionTrackerTest` shows the cause. The script needs a hit within a lease of 12 ms, so `./currant test` does not run it.
+`VersionTrackerTest`. The script needs a hit within a lease of 12 ms, so `./currant test` does not run it.

@@ -65,7 +65,7 @@ public final class LocalShard {
     this.handbackFence = handbackFence;
     this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
-    // A Java client in a reading region takes a reply's clock from the token's first entry.
+    // A reading region has no entry in a token, so its nodes report their clock in the first.
     this.regionIndex =
         config.getReplicaConfig().isInReadingRegion()
             ? 0

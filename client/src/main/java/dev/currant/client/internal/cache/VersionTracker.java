@@ -87,14 +87,13 @@ public final class VersionTracker {
 
   /**
    * Records a reply's token, before its versions. The node echoes {@code floor}, which may be
-   * forged, so only the clocks above it are shared with other sessions.
+   * forged, so only a clock above it is known to come from a node. The entries that {@code floor}
+   * hides may cover the reply's rows too, and are shared if none exceeds the highest such clock.
    *
-   * @param clockIndex the token's entry that holds the answering node's clock
-   * @return false if {@code floor} hides that clock. No other session's token then covers the
-   *     reply, so its rows must not be cached.
+   * @return whether the current token covers {@code replyToken}. If not, the reply's rows must not
+   *     be given to other sessions.
    */
-  public boolean recordToken(
-      SessionToken replyToken, int clockIndex, SessionToken floor, long nowNanos) {
+  public boolean recordToken(SessionToken replyToken, SessionToken floor, long nowNanos) {
     if (nowNanos - generationStartNanos >= GENERATION_NANOS
         && (!isRegionLagging || newerVersions.getKeyCount() >= MAX_GENERATION_KEY_COUNT)) {
       startGeneration(nowNanos);
@@ -102,8 +101,12 @@ public final class VersionTracker {
     isReplyCovered = isRegionLagging && replyToken.isCoveredBy(agedToken, floor);
     synchronized (currentToken) {
       currentToken.mergeClocksAbove(replyToken, floor);
+      boolean isShareable = replyToken.getHighestClock() <= currentToken.getHighestClock();
+      if (isShareable) {
+        currentToken.mergeToken(replyToken);
+      }
+      return isShareable;
     }
-    return replyToken.getClock(clockIndex) > floor.getClock(clockIndex);
   }
 
   /**

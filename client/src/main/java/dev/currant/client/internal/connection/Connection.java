@@ -54,8 +54,7 @@ public final class Connection {
   }
 
   /** The node at the other end. {@code attemptBit} stands for it in a request's masks. */
-  public record Endpoint(
-      InetSocketAddress address, int regionIndex, boolean isLocal, int attemptBit) {}
+  public record Endpoint(InetSocketAddress address, boolean isLocal, int attemptBit) {}
 
   private static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
   private static final long KEEP_ALIVE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
@@ -357,7 +356,6 @@ public final class Connection {
     Request request = inFlight.removeRequest(tag);
     sender.window.confirmBytes(inFlight.getSendOffset(tag));
     request.replyingBit = endpoint.attemptBit();
-    request.replyingRegionIndex = endpoint.regionIndex();
     request.isReplyLocal = endpoint.isLocal();
     // The token of a cancelled write orders the session's later writes at other nodes.
     if (error == null && !request.finished && !(request.isRead() && request.isCancelled())) {

@@ -95,7 +95,6 @@ public abstract class Request extends RoutedRequest<Request> {
   /** The bit of the node whose reply {@link #decodeReply} gets, or 0 before any reply. */
   public int replyingBit;
 
-  public int replyingRegionIndex;
   public boolean isReplyLocal;
 
   /** Whether other sessions' tokens can cover the reply: see {@link VersionTracker#recordToken}. */
@@ -266,8 +265,7 @@ public abstract class Request extends RoutedRequest<Request> {
       return null;
     }
     reader.readToken(getShard().replyToken);
-    isReplyShareable =
-        getShardToken().trackToken(getShard().replyToken, replyingRegionIndex, getStartNanos());
+    isReplyShareable = getShardToken().trackToken(getShard().replyToken, getStartNanos());
     return isReplyShareable && replyingBit == leaseAttemptBit ? leaseRequest : null;
   }
 

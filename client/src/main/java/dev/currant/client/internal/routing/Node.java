@@ -298,8 +298,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       NearCache cache = context.nearCache;
       connection =
           new Connection(
-              new Connection.Endpoint(
-                  getAddress().socketAddress(), getClockIndex(), isLocal(), attemptBit),
+              new Connection.Endpoint(getAddress().socketAddress(), isLocal(), attemptBit),
               this,
               loop,
               context.settings,
@@ -457,11 +456,6 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
       firstAttemptEnded = true;
       owner.countFirstAttempt();
     }
-  }
-
-  /** A reading region has no entry in a token, so its nodes report their clock in the first. */
-  private int getClockIndex() {
-    return regionIndex < context.topology.regions.size() ? regionIndex : 0;
   }
 
   private NodeAddress getAddress() {

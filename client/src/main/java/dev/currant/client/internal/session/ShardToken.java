@@ -47,12 +47,12 @@ public final class ShardToken {
   }
 
   /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
-  public boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
+  public boolean trackToken(SessionToken replyToken, long nowNanos) {
     synchronized (this) {
       trackedToken.mergeToken(replyToken);
     }
     VersionTracker tracker = shard.tracker;
-    return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
+    return tracker != null && tracker.recordToken(replyToken, token, nowNanos);
   }
 
   /** Makes {@link #mergeInto} cover the rows that other sessions have cached. Thread-safe. */

@@ -136,7 +136,7 @@ class NearCacheTest {
   private boolean recordReplyClock(long clock, SessionToken floor) {
     SessionToken replyToken = floor.copyToken();
     replyToken.mergeClock(0, clock);
-    return tracker.recordToken(replyToken, 0, floor, nowMillis * MILLISECOND);
+    return tracker.recordToken(replyToken, floor, nowMillis * MILLISECOND);
   }
 
   private void fillRow(byte[] key, byte[] value, long version) {

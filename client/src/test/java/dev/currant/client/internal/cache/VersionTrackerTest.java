@@ -17,10 +17,26 @@ class VersionTrackerTest {
     assertThat(computeSharedClockAtVoter(/* importedClock= */ 0)).isEqualTo(COMMIT_CLOCK);
   }
 
-  /** An expected failure: see journal/bug-1360-cache-hit-exports-incomplete-token.md. */
+  /** Bug 1360. */
   @Test
-  void knownIssueImportedTokenHidesAReadReplicasCommitClock() {
-    assertThat(computeSharedClockAtVoter(/* importedClock= */ COMMIT_CLOCK)).isZero();
+  void importedTokenDoesNotHideAReadReplicasCommitClock() {
+    assertThat(computeSharedClockAtVoter(/* importedClock= */ COMMIT_CLOCK))
+        .isEqualTo(COMMIT_CLOCK);
+  }
+
+  /** The hidden entry may be forged, or may hide a move's fence clock that the rows need. */
+  @Test
+  void replyIsNotSharedIfAnImportedClockExceedsEveryClockOfANode() {
+    SessionToken floor = createToken();
+    floor.mergeClock(0, CURRENT_CLOCK + 1);
+    SessionToken replyToken = floor.copyToken();
+    replyToken.mergeClock(REGION_INDEX, CURRENT_CLOCK);
+    VersionTracker tracker = new VersionTracker(createToken(), null, 0);
+
+    assertThat(tracker.recordToken(replyToken, floor, 0)).isFalse();
+    SessionToken sharedToken = createToken();
+    tracker.mergeCurrentTokenInto(sharedToken);
+    assertThat(sharedToken.getHighestForeignClock(REGION_INDEX)).isZero();
   }
 
   /** Returns the clock that the region's voter checks for a session that hit the reply's row. */
@@ -32,7 +48,7 @@ class VersionTrackerTest {
     replyToken.mergeClock(REGION_INDEX, CURRENT_CLOCK);
     VersionTracker tracker = new VersionTracker(createToken(), null, 0);
 
-    assertThat(tracker.recordToken(replyToken, REGION_INDEX, floor, 0)).isTrue();
+    assertThat(tracker.recordToken(replyToken, floor, 0)).isTrue();
     SessionToken sharedToken = createToken();
     tracker.mergeCurrentTokenInto(sharedToken);
     return sharedToken.getHighestForeignClock(REGION_INDEX);

@@ -109,7 +109,7 @@ final class CachingClient {
     call.completionListener =
         _ -> {
           if (call.hasSucceeded()) {
-            recordReply(session, token, call.nodeIndex, call, null, null);
+            recordReply(session, token, call, null, null);
             onSuccess.run();
           }
         };
@@ -178,12 +178,10 @@ final class CachingClient {
   private void recordReply(
       Session session,
       SessionToken token,
-      int nodeIndex,
       RecordedCall call,
       byte @Nullable [] value,
       @Nullable LeaseRequest leaseRequest) {
-    boolean cacheable =
-        tracker.recordToken(token, nodeIndex, session.token(), clock.readSlewedNanos());
+    boolean cacheable = tracker.recordToken(token, session.token(), clock.readSlewedNanos());
     tracker.recordVersion(
         shard.getKeySpace().getKey(call.keyIndex),
         call.version,
@@ -300,7 +298,7 @@ final class CachingClient {
         sendAttempt();
         return;
       }
-      recordReply(session, token, nodeIndex, this, value, leaseRequest);
+      recordReply(session, token, this, value, leaseRequest);
       recordRead();
       onSuccess.run();
     }

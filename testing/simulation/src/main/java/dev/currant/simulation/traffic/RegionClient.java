@@ -72,7 +72,7 @@ final class RegionClient {
     if (hasReadReplicas && call.hasSucceeded()) {
       SessionToken token = emptyToken.copyToken();
       token.mergeClock(call.nodeIndex, call.sessionClock);
-      tracker.recordToken(token, call.nodeIndex, emptyToken, call.receivedNanos);
+      tracker.recordToken(token, emptyToken, call.receivedNanos);
     }
   }
 
