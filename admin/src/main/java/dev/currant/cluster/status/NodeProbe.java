@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.Socket;
+import java.security.cert.CertificateException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Asks nodes for their state with PING and INFO, under a timeout. */
 public final class NodeProbe {
@@ -70,8 +72,17 @@ public final class NodeProbe {
       NodeState state =
           exception instanceof ConnectException ? NodeState.DOWN : NodeState.UNRESPONSIVE;
       String detail = exception.getClass().getSimpleName() + ": " + exception.getMessage();
-      return NodeStatus.createWithoutReply(nodeId, state, detail);
+      return new NodeStatus(nodeId, state, detail, Map.of(), findCertificateError(exception));
     }
+  }
+
+  private static @Nullable String findCertificateError(IOException exception) {
+    for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return cause.getMessage();
+      }
+    }
+    return null;
   }
 
   /** Returns the reply to {@code DIGEST}, for which the node reads all of its rows. */

@@ -348,7 +348,10 @@ public final class LocalCluster {
     return probeNode(readProcesses(), nodeId);
   }
 
-  /** Waits until each of the nodes has served. Fails at once, with its log, if one is dead. */
+  /**
+   * Waits until each of the nodes has served. Fails at once if one is dead, or its certificate is
+   * rejected.
+   */
   public void waitUntilServing(List<String> nodeIds, Duration timeout) throws IOException {
     List<String> pendingIds = new ArrayList<>(nodeIds);
     if (!Polling.waitUntil(() -> removeServingNodes(pendingIds), timeout)) {
@@ -381,6 +384,13 @@ public final class LocalCluster {
         throw new IOException(
             "node %s exited; %s ends with:%n%s"
                 .formatted(status.nodeId(), process.logFile(), process.readFinalLogTail()));
+      }
+      if (status.certificateError() != null) {
+        throw new IOException(
+            ("the certificate of node %s was rejected (%s); in a local cluster,"
+                    + " tls_certificate_file must be a valid server certificate with"
+                    + " subjectAltName=IP:127.0.0.1")
+                .formatted(status.nodeId(), status.certificateError()));
       }
       if (status.state() == NodeState.SERVING) {
         pendingIds.remove(status.nodeId());
