@@ -16,7 +16,6 @@ import java.util.Queue;
  * a gap of the end of their burst, and that is measured instead. Owned by the replica thread.
  */
 final class BurstCounts {
-  static final int ENCODED_BYTES = (AgeBins.COUNT + 1) * Float.BYTES;
 
   private static final long PROBE_NANOS = 900 * Times.SECOND;
 
@@ -35,10 +34,9 @@ final class BurstCounts {
   private final Row row = new Row();
   private final Queue<Probe> probes = new ArrayDeque<>();
 
-  /** By the time from the read to the end of its burst. */
-  private final float[] burstReadCounts = new float[AgeBins.COUNT];
+  /** A read in a burst counts with the time from the read to the end of its burst. */
+  private final GapReadCounts readCounts = new GapReadCounts();
 
-  private float calmReadCount;
   private int newCalmReadCount;
   private float curveCalmReadCount;
   private double[] curve = new double[AgeBins.COUNT + 1];
@@ -54,16 +52,15 @@ final class BurstCounts {
       return;
     }
     int intervalCount = WriteHistory.countIntervals(sampledRow.writeHistory);
-    long spanNanos = AgeBins.computeAge(sampledRow.version, clock);
-    for (int index = 0; index < intervalCount; index++) {
-      spanNanos += (long) WriteHistory.getIntervalNanos(sampledRow.writeHistory, index);
-    }
+    long spanNanos =
+        AgeBins.computeAge(sampledRow.version, clock)
+            + WriteHistory.sumIntervalNanos(sampledRow.writeHistory);
     long meanNanos = spanNanos / WriteHistory.MAX_INTERVAL_COUNT;
     if (intervalCount == WriteHistory.MAX_INTERVAL_COUNT && meanNanos <= MAX_MEAN_INTERVAL_NANOS) {
       probes.add(new Probe(key, clock, SILENCE_FACTOR * meanNanos, newCalmReadCount));
       newCalmReadCount = 0;
     } else if (probes.isEmpty()) {
-      calmReadCount++;
+      readCounts.addCurrentReads(1);
     } else {
       newCalmReadCount++;
     }
@@ -74,17 +71,18 @@ final class BurstCounts {
     int endedCount = 0;
     while (!probes.isEmpty() && clock - probes.element().startClock() >= PROBE_NANOS) {
       Probe probe = probes.remove();
-      calmReadCount += probe.calmReadCount();
+      readCounts.addCurrentReads(probe.calmReadCount());
       if (rowSource.readCachedRow(probe.key(), 0, probe.key().length, row)) {
         long remainingNanos = findBurstEnd(probe, clock) - probe.startClock();
         if (remainingNanos < PROBE_NANOS) {
-          burstReadCounts[AgeBins.getBin(AgeBins.findPosition(Math.max(0, remainingNanos)))]++;
+          readCounts.addStaleRead(Math.max(0, remainingNanos));
           endedCount++;
         }
       }
     }
     // Without new bursts, the curve must still fall as the calm reads accumulate.
-    if (endedCount > 0 || calmReadCount > CURVE_REFRESH_FACTOR * curveCalmReadCount) {
+    if (endedCount > 0
+        || readCounts.getCurrentCount() > CURVE_REFRESH_FACTOR * curveCalmReadCount) {
       computeCurve();
     }
   }
@@ -108,32 +106,21 @@ final class BurstCounts {
   }
 
   private void computeCurve() {
-    curve = new double[AgeBins.COUNT + 1];
-    curveCalmReadCount = calmReadCount;
-    double burstReadCount = 0;
-    for (int bin = 0; bin < AgeBins.COUNT; bin++) {
-      burstReadCount += burstReadCounts[bin];
-      curve[bin + 1] = Math.log1p(burstReadCount / (calmReadCount + 1));
-    }
+    curveCalmReadCount = readCounts.getCurrentCount();
+    curve = readCounts.computeCurve();
   }
 
   void halveCounts() {
-    calmReadCount /= 2;
+    readCounts.halveCounts();
     curveCalmReadCount /= 2;
-    for (int bin = 0; bin < AgeBins.COUNT; bin++) {
-      burstReadCounts[bin] /= 2;
-    }
   }
 
   void encodeCounts(ByteBuffer target) {
-    target.asFloatBuffer().put(calmReadCount).put(burstReadCounts);
-    target.position(target.position() + ENCODED_BYTES);
+    readCounts.encodeCounts(target);
   }
 
   void decodeCounts(ByteBuffer source) {
-    calmReadCount = source.getFloat();
-    source.asFloatBuffer().get(burstReadCounts);
-    source.position(source.position() + AgeBins.COUNT * Float.BYTES);
+    readCounts.decodeCounts(source);
     computeCurve();
   }
 }

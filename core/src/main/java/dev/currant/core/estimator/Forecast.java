@@ -1,6 +1,7 @@
 package dev.currant.core.estimator;
 
 import dev.currant.core.spi.Row;
+import dev.currant.protocol.Versions;
 
 /** States the probability that a row is still current, behind a gap of any length. Immutable. */
 public final class Forecast {
@@ -9,14 +10,16 @@ public final class Forecast {
 
   private final double[][] classCurves;
   private final double[] burstCurve;
+  private final double[] creationCurve;
 
   /**
-   * See {@link SurvivalCounts#computeCurve} and {@link BurstCounts#getCurve}. A class may have an
-   * empty curve.
+   * See {@link SurvivalCounts#computeCurve} and {@link GapReadCounts#computeCurve}. A class may
+   * have an empty curve.
    */
-  Forecast(double[][] classCurves, double[] burstCurve) {
+  Forecast(double[][] classCurves, double[] burstCurve, double[] creationCurve) {
     this.classCurves = classCurves;
     this.burstCurve = burstCurve;
+    this.creationCurve = creationCurve;
   }
 
   /**
@@ -32,9 +35,12 @@ public final class Forecast {
     }
     long ageNanos = AgeBins.computeAge(row.version, horizonClock);
     double hazard =
-        interpolateCurve(curve, ageNanos + gapNanos)
-            - interpolateCurve(curve, ageNanos)
-            + interpolateCurve(burstCurve, gapNanos);
+        interpolateCurve(curve, ageNanos + gapNanos) - interpolateCurve(curve, ageNanos);
+    if (!Versions.isWritten(row.version)) {
+      // Both curves count a key that is read before and after its creation.
+      hazard = Math.max(hazard, interpolateCurve(creationCurve, gapNanos));
+    }
+    hazard += interpolateCurve(burstCurve, gapNanos);
     return Math.min(MAX_CONFIDENCE, Math.exp(-hazard));
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.core.estimator;
 
+import dev.currant.core.spi.Row;
+import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -23,10 +25,16 @@ final class ForecastModel {
   private static final int ENCODED_BYTES =
       2 * Integer.BYTES
           + HistoryClasses.COUNT * SurvivalCounts.ENCODED_BYTES
-          + BurstCounts.ENCODED_BYTES;
+          + 2 * GapReadCounts.ENCODED_BYTES;
 
   private final SurvivalCounts[] classCounts = new SurvivalCounts[HistoryClasses.COUNT];
   private final BurstCounts burstCounts;
+
+  /**
+   * The reads of missing keys, and those of keys that look missing behind a gap because they were
+   * created within it. No probe watches such a key if its first read follows its creation.
+   */
+  private final GapReadCounts creationCounts = new GapReadCounts();
 
   /** The observations of each class since its curve was computed. */
   private final int[] newObservationCounts = new int[HistoryClasses.COUNT];
@@ -48,10 +56,21 @@ final class ForecastModel {
         counts.decodeCounts(buffer);
       }
       burstCounts.decodeCounts(buffer);
+      creationCounts.decodeCounts(buffer);
     }
     // At the start no row has a history, so the other curves can follow one at a time.
     refreshCurve(HistoryClasses.AGE_ONLY);
     refreshCurve(HistoryClasses.NEVER_WRITTEN);
+  }
+
+  /** Counts a sampled read. The oldest write of a history that is not full counts as the first. */
+  void addRead(Row row, long clock) {
+    if (!Versions.isWritten(row.version)) {
+      creationCounts.addCurrentReads(1);
+    } else if (WriteHistory.countIntervals(row.writeHistory) < WriteHistory.MAX_INTERVAL_COUNT) {
+      creationCounts.addStaleRead(
+          AgeBins.computeAge(row.version, clock) + WriteHistory.sumIntervalNanos(row.writeHistory));
+    }
   }
 
   /** See {@link SurvivalCounts#addObservation}. */
@@ -68,6 +87,7 @@ final class ForecastModel {
       undecayedObservationCount = 0;
       Arrays.stream(classCounts).forEach(SurvivalCounts::halveCounts);
       burstCounts.halveCounts();
+      creationCounts.halveCounts();
     }
   }
 
@@ -91,7 +111,7 @@ final class ForecastModel {
   }
 
   Forecast buildForecast() {
-    return new Forecast(curves.clone(), burstCounts.getCurve());
+    return new Forecast(curves.clone(), burstCounts.getCurve(), creationCounts.computeCurve());
   }
 
   byte[] encodeState() {
@@ -99,6 +119,7 @@ final class ForecastModel {
     buffer.putInt(FORMAT_VERSION).putInt(undecayedObservationCount);
     Arrays.stream(classCounts).forEach(counts -> counts.encodeCounts(buffer));
     burstCounts.encodeCounts(buffer);
+    creationCounts.encodeCounts(buffer);
     return buffer.array();
   }
 }

@@ -131,6 +131,7 @@ public final class Forecaster {
       int historyClass = HistoryClasses.findClass(row.version, row.writeHistory);
       long durationNanos = SurvivalCounts.getProbeNanos(AgeBins.computeAge(row.version, clock));
       probes.add(new Probe(key, row.version, historyClass, clock, clock + durationNanos));
+      model.addRead(row, clock);
       if (++startedProbeCount % SAMPLES_PER_BURST_SAMPLE == 0) {
         burstCounts.addRead(key, row, clock);
       }

@@ -125,6 +125,15 @@ final class WriteHistory {
     return Float.intBitsToFloat((code + INTERVAL_BIAS) << DROPPED_MANTISSA_BITS);
   }
 
+  /** Returns the time from the oldest known write to the last one. */
+  static long sumIntervalNanos(long history) {
+    long sumNanos = 0;
+    for (int index = countIntervals(history) - 1; index >= 0; index--) {
+      sumNanos += (long) getIntervalNanos(history, index);
+    }
+    return sumNanos;
+  }
+
   static float toSeconds(long nanos) {
     return Math.max(0, nanos) * 1e-9f;
   }

@@ -111,6 +111,28 @@ class ForecasterTest implements CalibrationStore {
         .isBetween(0.4, Math.exp(-0.6) + 0.02);
   }
 
+  /**
+   * Bug 1321. Three of four reads are of an order that was created within the last 2 s, and the
+   * others of a key that is never created. Behind a gap, both are missing.
+   */
+  @Test
+  void missingKeyMayHaveBeenCreatedDuringTheGap() {
+    Arrays.fill(nextWriteClocks, Long.MAX_VALUE);
+    for (int second = 1; second < 600; second++) {
+      int orderKey = second;
+      nextWriteClocks[orderKey] = clock - random.nextLong(SECOND);
+      readKeySource = () -> random.nextInt(4) == 0 ? 0 : orderKey;
+      runSeconds(1);
+    }
+
+    for (Forecaster node : List.of(forecaster, new Forecaster(this::readCachedRow, this))) {
+      assertThat(node.getForecast().computeConfidence(new Row(), clock, 10 * SECOND))
+          .isBetween(0.2, 0.27);
+      assertThat(node.getForecast().computeConfidence(new Row(), clock, SECOND / 2))
+          .isGreaterThan(0.99);
+    }
+  }
+
   @Test
   void learnsNothingFromTheSilenceOfACut() {
     startPoissonWrites();
