@@ -1,11 +1,8 @@
-# Bug 1252: scheduled `OLD_DISK` faults do nothing in server seeds
+# Bug 1252: scheduled `OLD_DISK` faults did nothing in server seeds
 
-Open. It is a gap in the simulation, not a bug of the product.
+Fixed. It was a gap in the simulation, not a bug of the product.
 
-Only `FaultInjector.scheduleFaults` takes the backup for an `OLD_DISK` fault. `ServerFaultInjector` schedules each fault by itself, through a call that passes no backup, and `startFault` has no case for that kind.
-In one scripted run with servers, a voter had the same disk and the same process after an `OLD_DISK` fault. After an `EMPTY_DISK` fault at the same time, both were new. That temporary test was not kept.
+Only `FaultInjector.scheduleFaults` took the backup for an `OLD_DISK` fault. `ServerFaultInjector` schedules each fault by itself, through a call that passed no backup.
+So server seeds did not test a restart on an old disk through these faults, and still counted their intervals as disturbed. Seeds without servers were not affected, nor were the faults of `MoveFaultInjector`, which takes its own backups.
 
-So server seeds do not test a restart on an old disk through these faults. They still count the fault's interval as disturbed, which relaxes the checks that depend on it.
-Seeds without servers are not affected, nor are the faults of `MoveFaultInjector`, which takes its own backups.
-
-The likely fix is to take the backup for a single fault too. It was not tried. It changes every server seed with such a fault, and so needs a new run of seeds.
+A single fault now takes its backup too. `ServerDiskFaultTest` failed before that. The 400 seeds from 1252000 then passed, so the gap had hidden no bug in them.

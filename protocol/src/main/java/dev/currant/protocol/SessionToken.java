@@ -23,6 +23,8 @@ public final class SessionToken {
   /** See {@link #mergeLocalClock}: the highest clock that came from anywhere else. */
   private long highestRemoteClock;
 
+  private @Nullable SessionToken mirror;
+
   // Consecutive requests mostly carry the same token, and get the same one back.
   private @Nullable Buffers lastEncoded;
   private @Nullable Buffers lastDecoded;
@@ -73,8 +75,23 @@ public final class SessionToken {
   }
 
   public void mergeToken(SessionToken other) {
-    for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
-      mergeLocalClock(regionIndex, other.regionClocks[regionIndex]);
+    mergeWithoutMirroring(other);
+    if (mirror != null && !equals(other)) {
+      mirror.mergeToken(other);
+    }
+  }
+
+  /**
+   * Makes later merges into this token also apply to {@code target}. Copies do not inherit that.
+   */
+  public void mirrorMergesTo(SessionToken target) {
+    mirror = target;
+  }
+
+  /** As {@link #mergeToken}, but not for the target of {@link #mirrorMergesTo}. */
+  public void mergeWithoutMirroring(SessionToken other) {
+    for (int index = 0; index < regionClocks.length; index++) {
+      regionClocks[index] = Math.max(regionClocks[index], other.regionClocks[index]);
     }
     highestRemoteClock = Math.max(highestRemoteClock, other.highestRemoteClock);
   }
@@ -86,6 +103,9 @@ public final class SessionToken {
   public void mergeClock(int memberId, long clock) {
     mergeLocalClock(memberId, clock);
     highestRemoteClock = Math.max(highestRemoteClock, clock);
+    if (mirror != null) {
+      mirror.highestRemoteClock = Math.max(mirror.highestRemoteClock, clock);
+    }
   }
 
   /**
@@ -97,6 +117,9 @@ public final class SessionToken {
       if (index == memberId || memberId >= regionClocks.length) {
         regionClocks[index] = Math.max(regionClocks[index], clock);
       }
+    }
+    if (mirror != null) {
+      mirror.mergeLocalClock(memberId, clock);
     }
   }
 
@@ -128,11 +151,6 @@ public final class SessionToken {
       }
     }
     return true;
-  }
-
-  /** Returns the highest clock among the entries that a reply of {@code memberId} raises. */
-  public long getClock(int memberId) {
-    return memberId < regionClocks.length ? regionClocks[memberId] : getHighestClock();
   }
 
   public long getHighestClock() {

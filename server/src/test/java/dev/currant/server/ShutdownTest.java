@@ -58,6 +58,16 @@ final class ShutdownTest {
     }
   }
 
+  /** Bug 1323. */
+  @Test
+  void neverRedirectsAfterARefusedWriteOfAnotherShard() throws Exception {
+    startRedirects();
+    assertThat(client.getText("GET", key)).startsWith("-MOVED ");
+    assertThat(client.getText("DEL", key, cluster.findKey("key", 1))).startsWith("-UNAVAILABLE ");
+
+    assertThat(client.getText("GET", key)).isEqualTo("0");
+  }
+
   @Test
   void redirectsToADegradedCopyIfNoneIsHealthy() throws Exception {
     CompletableFuture<Void> pauseEnd = new CompletableFuture<>();

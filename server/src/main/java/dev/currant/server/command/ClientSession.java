@@ -46,6 +46,9 @@ final class ClientSession implements CommandHandler {
 
   private final CommandExecutor executor;
 
+  /** Null until an untagged command has {@code SESSION}. */
+  private @Nullable ImportedTokens importedTokens;
+
   ClientSession(
       long id,
       Connection connection,
@@ -63,6 +66,13 @@ final class ClientSession implements CommandHandler {
     this.activity = activity;
     this.clientClock = clientClock;
     this.executor = executor;
+  }
+
+  ImportedTokens getImportedTokens() {
+    if (importedTokens == null) {
+      importedTokens = new ImportedTokens(token);
+    }
+    return importedTokens;
   }
 
   User getUser() {
@@ -109,6 +119,9 @@ final class ClientSession implements CommandHandler {
   public void observeReply(PendingReply reply, int replyBytes) {
     seenClock.observeReply(reply);
     agedClock.observeReply(reply);
+    if (importedTokens != null) {
+      importedTokens.observeReply(reply);
+    }
     activity.observeReply(
         this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes, reply);
   }

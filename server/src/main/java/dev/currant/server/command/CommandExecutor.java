@@ -189,10 +189,15 @@ public final class CommandExecutor {
     }
     recorder.recordCommand(
         session, types[commandIndex], pendingReply, errorCode, writer.getSize() - start);
+    boolean hasImport = !tagged && settings.explicitToken;
+    boolean isRefused = errorCode != null;
     if (pendingReply == null) {
       session.connection.getReplies().addReply(start, tagged);
     } else {
-      session.connection.getReplies().addPendingReply(start, tagged, pendingReply);
+      isRefused = !session.connection.getReplies().addPendingReply(start, tagged, pendingReply);
+    }
+    if (hasImport) {
+      session.getImportedTokens().endCommand(isRefused, pendingReply);
     }
   }
 
@@ -218,6 +223,7 @@ public final class CommandExecutor {
     }
     if (type.access == CommandType.Access.WRITE
         && (draining || session.redirectQuota.hasRedirected())) {
+      keyCommands.observeRefusedWrite(session, type);
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
     if (type.access == CommandType.Access.WRITE

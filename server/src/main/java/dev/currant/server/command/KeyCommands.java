@@ -186,6 +186,14 @@ final class KeyCommands {
     return redirect != null;
   }
 
+  /** A key of another shard ends the connection's redirects, even if its write is refused. */
+  void observeRefusedWrite(ClientSession session, CommandType type) {
+    int keyCount = settings.tagged ? 0 : CommandKeys.countKeys(type, arguments);
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      session.keyOrder.observeSlot(computeSlot(CommandKeys.getArgumentIndex(type, keyIndex)));
+    }
+  }
+
   private int computeSlot(int keyIndex) {
     return Slots.computeSlot(
         arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));

@@ -323,8 +323,13 @@ final class OptionParser {
   private void parseToken(ClientSession session, int index) {
     settings.explicitToken = true;
     try {
-      settings.token.mergeText(
-          arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
+      int offset = arguments.getOffset(index);
+      int length = arguments.getLength(index);
+      if (settings.tagged) {
+        settings.token.mergeText(arguments.getBuffer(), offset, length);
+      } else {
+        session.getImportedTokens().importText(arguments.getBuffer(), offset, length);
+      }
     } catch (IllegalArgumentException exception) {
       // A client that chooses replicas itself must move on: this node stores none of its keys.
       boolean misrouted = settings.local && exception instanceof SessionToken.ForeignTokenException;

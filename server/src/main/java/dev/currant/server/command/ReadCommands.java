@@ -144,7 +144,7 @@ final class ReadCommands {
     } else {
       batchAnswers.beginWait(dispatcher.shard::getStaleEstimateMark);
       batchAnswers = new DeferredAnswers();
-      request.setEncodedItems(writer.removeBytes(start), existingKeyCount, settings);
+      request.setEncodedItems(writer.removeBytes(start), readLocally, existingKeyCount, settings);
     }
     return request;
   }

@@ -96,8 +96,11 @@ public final class ReplyQueue {
     flushRequester.run();
   }
 
-  /** Starts a request, or refuses it; the writer holds the tag, if any, from {@code start} on. */
-  public void addPendingReply(int start, boolean tagged, PendingReply reply) {
+  /**
+   * Starts a request, or refuses it and returns false. The writer holds the tag, if any, from
+   * {@code start} on.
+   */
+  public boolean addPendingReply(int start, boolean tagged, PendingReply reply) {
     totalReadCount += reply.isRead() ? 1 : 0;
     reply.tagged = tagged;
     reply.resp3 = writer.isResp3();
@@ -119,7 +122,7 @@ public final class ReplyQueue {
         sample.recordCompletion(ErrorCode.BUSY);
       }
       addReply(start, tagged);
-      return;
+      return false;
     }
     reply.prefix = writer.removeBytes(start);
     reply.started = tagged || (reply.isBarrier() ? untaggedReplies.isEmpty() : !hasBarrier());
@@ -134,6 +137,7 @@ public final class ReplyQueue {
     if (reply.started) {
       reply.startRequest();
     }
+    return true;
   }
 
   /**

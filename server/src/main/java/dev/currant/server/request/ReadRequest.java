@@ -38,6 +38,7 @@ public final class ReadRequest extends KeyRequest {
   private byte[] encodedItems = NO_BYTES;
   private int existingKeyCount;
   private long replyBytes;
+  private boolean hasAnswer;
 
   public ReadRequest(
       ReplyQueue queue,
@@ -61,11 +62,18 @@ public final class ReadRequest extends KeyRequest {
   }
 
   /** Takes the reply's header and the items that were read at once, after their session clock. */
-  public void setEncodedItems(byte[] items, int encodedExistingKeyCount, RequestSettings current) {
+  public void setEncodedItems(
+      byte[] items, boolean hasItems, int encodedExistingKeyCount, RequestSettings current) {
+    hasAnswer = hasItems;
     encodedItems = items;
     existingKeyCount = encodedExistingKeyCount;
     replyBytes = items.length;
     settings.token.mergeToken(current.token);
+  }
+
+  /** Returns whether any key was read without an error. Call this after the reply is written. */
+  public boolean hasAnswer() {
+    return hasAnswer;
   }
 
   @Override
@@ -195,6 +203,7 @@ public final class ReadRequest extends KeyRequest {
       // A dead operation in the old generation would keep its value until a major collection.
       operation.outcome = null;
       if (outcome.errorCode == null) {
+        hasAnswer = true;
         writeItem(writer, outcome);
       } else if (format == ReadFormat.CMGET) {
         batchAnswers = null; // The item may have failed after the gate answered it.

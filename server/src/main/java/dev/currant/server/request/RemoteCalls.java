@@ -434,10 +434,13 @@ final class RemoteCalls {
       return Collections.nCopies(keyCount, parseItem(reply, false));
     }
     try {
-      mergeReplyToken(token, reply);
       List<Outcome> outcomes = new ArrayList<>(keyCount);
       for (int index = 0; index < keyCount; index++) {
         outcomes.add(parseItem(reply.getElement(0).getElement(index), false));
+      }
+      // The reply echoes the request's token, which a failed read must not add to its session.
+      if (!outcomes.stream().allMatch(Outcome::isFailure)) {
+        mergeReplyToken(token, reply);
       }
       return outcomes;
     } catch (IllegalArgumentException exception) {

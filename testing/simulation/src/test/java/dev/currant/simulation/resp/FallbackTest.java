@@ -117,29 +117,60 @@ final class FallbackTest {
         .contains("expiry");
   }
 
-  /** Known issue: see journal/bug-1251-failed-read-keeps-its-token.md. */
+  /** Bug 1251. The second shard's node forwards the key, and the last command has a bad option. */
   @ParameterizedTest
-  @CsvSource({"true, false", "false, true"})
-  void knownIssueTokenOfAFailedUntaggedReadFailsLaterReads(
-      boolean isFirstReadTagged, boolean failsLaterRead) {
+  @CsvSource({
+    "0, 2, CGET KEY",
+    "0, 5, CGET KEY",
+    "1, 2, CGET KEY",
+    "0, 2, CMGET 2 KEY KEY",
+    "1, 2, CMGET 2 KEY KEY",
+    "0, 2, CGET KEY SESSION TOKEN CONFIDENCE 2"
+  })
+  void tokenOfAFailedUntaggedReadLeavesTheSession(int shardIndex, int nodeIndex, String command) {
+    String token = writeDuringCut();
+    RespConnection reader = servers.connectTo(shardIndex, nodeIndex);
+    CompletableFuture<RespValue> failedRead =
+        servers.sendCommand(
+            reader,
+            (command + " FALLBACK 5 SESSION TOKEN")
+                .replace("KEY", key)
+                .replace("TOKEN", token)
+                .split(" "));
+    runUntil(nowMillis + 1500);
+    assertThat(failedRead.resultNow().toString()).containsAnyOf("DEADLINE", "ERR");
+
+    assertAnswer(sendUntagged(reader, "CGET", key, "FALLBACK", "5"), "old", "fallback");
+  }
+
+  /** Were the first read to succeed, the second must not return an older row. */
+  @Test
+  void tokenOfAWaitingReadAppliesAfterAnEarlierReadHasFailed() {
+    String token = writeDuringCut();
+    RespConnection reader = servers.connectTo(0, FAR_VOTER);
+    String otherKey = servers.findKey(1);
+    var _ = servers.sendCommand(reader, "CGET", otherKey, "SESSION", token, "DEADLINE", "5");
+    var _ = servers.sendCommand(reader, "CGET", otherKey, "SESSION", token, "DEADLINE", "900");
+    runUntil(nowMillis + 100);
+
+    assertThat(sendUntagged(reader, "CGET", key, "FALLBACK", "5").getText()).contains("token");
+  }
+
+  /** The failed read's token is higher, and so hides the other one until it is removed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedReadDoesNotRemoveTheTokenOfASuccessfulOne(boolean successWaits) {
     startServers();
-    runUntil(CUT_START_MILLIS + 500);
     String token = getToken(sendTagged(writer, 500, "CSET", key, "new"));
     RespConnection reader = servers.connectTo(0, FAR_VOTER);
-    CompletableFuture<RespValue> firstRead = new CompletableFuture<>();
-    reader.addCommand(
-        List.of("CGET", key, "FALLBACK", "5", "SESSION", token),
-        isFirstReadTagged,
-        firstRead::complete);
-    reader.flushCommands();
-    runUntil(nowMillis + 1500);
-    assertThat(firstRead.resultNow().getText()).startsWith("DEADLINE");
+    RespValue answer =
+        sendUntagged(reader, "CGET", key, "SESSION", token, successWaits ? "QUORUM" : "LOCAL");
+    runUntil(CUT_START_MILLIS + 500);
+    String laterToken = getToken(sendTagged(writer, 500, "CSET", key, "later"));
+    assertThat(sendUntagged(reader, "CGET", key, "SESSION", laterToken).isError()).isTrue();
 
-    CompletableFuture<RespValue> laterRead =
-        servers.sendCommand(reader, "CGET", key, "FALLBACK", "5");
-    runUntil(nowMillis + 1500);
-
-    assertThat(laterRead.resultNow().isError()).isEqualTo(failsLaterRead);
+    assertThat(getToken(sendUntagged(reader, "CGET", key, "FALLBACK", "5")))
+        .isEqualTo(getToken(answer));
   }
 
   @Test
@@ -251,6 +282,19 @@ final class FallbackTest {
     key = servers.findKey(0);
     writer = servers.connectTo(0, 0);
     assertThat(sendTagged(writer, 500, "SET", key, "old")).hasToString("OK");
+  }
+
+  /** Returns a token that region c cannot satisfy. */
+  private String writeDuringCut() {
+    startServers();
+    runUntil(CUT_START_MILLIS + 500);
+    return getToken(sendTagged(writer, 500, "CSET", key, "new"));
+  }
+
+  private RespValue sendUntagged(RespConnection connection, String... arguments) {
+    CompletableFuture<RespValue> reply = servers.sendCommand(connection, arguments);
+    runUntil(nowMillis + 1200);
+    return reply.resultNow();
   }
 
   /** Sends a tagged command, whose reply must arrive within {@code timeoutMillis}. */
