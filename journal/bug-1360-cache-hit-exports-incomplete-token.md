@@ -10,6 +10,7 @@ Another user gets the new value there as a hit, and exports a token. When `c0` r
 |---|---|---|
 | `c0` resumes in a cut, two runs | 0, 0, current | The old value |
 | `--no-cut`: the pause is the only fault | 0, 0, current | The old value |
+| `--move`: no read replica, and the key's slot moves to `c1` during the pause; two runs | 0, 0, current | The old value |
 | `--control`: no token is imported | Commit clock, commit clock, current | `DEADLINE` |
 
 ## Cause
@@ -20,7 +21,7 @@ A session with a hit exports the client's token, which so has nothing that the v
 Any reply that no imported token hides repairs the client's token, if its commit clock is as high. So a busy client shows the bug rarely.
 
 ## From the code, not from a run
-- The fence clock of a slot move, and the start clock of a replaced node, are in another region's entry too. An imported token hides them in the same way, without any read replica.
+- The start clock of a replaced node is in another region's entry too, like the fence clock that `--move` shows to be hidden.
 - The session need not leave the client: its own reads carry the same token once the version is forgotten or has been missed.
 
 ## Fix
@@ -31,3 +32,4 @@ Capping the hidden entries at the answering node's clock was rejected on paper: 
 
 ## Test
 `VersionTrackerTest`. The script needs a hit within a lease of 12 ms, so `./currant test` does not run it.
+The finder ran it on the fix, with and without `--move`: both tokens had the hidden entries, and `c0` replied `DEADLINE`.
