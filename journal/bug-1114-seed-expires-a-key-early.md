@@ -22,6 +22,7 @@ The first version failed 9 of 220 seeds with expiring keys, and the second 1 of 
 | 42001205 | [Bug 1302](bug-1302-restart-follows-one-wrong-clock.md) | Takes the extreme clock instead of the median in runs with restarts. |
 
 The eight were classified by their settings, not traced.
+`ExpirySessionTest` then failed by 2 ms, with skewed wall clocks on a link of 6 and 80 ms. No node can know the time there, so the bounds apply only within the timing assumption.
 
 ## 1115, seed 41000291: the product was wrong
 

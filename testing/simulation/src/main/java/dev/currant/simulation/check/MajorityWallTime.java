@@ -31,6 +31,10 @@ public final class MajorityWallTime {
           FaultKind.FAILED_FLUSH);
 
   private final Cluster cluster;
+
+  /** Otherwise a node knows its peers' clocks only within a round trip, and no bound applies. */
+  private final boolean keepsTimingAssumption;
+
   private final boolean stopsNodeClock;
   private final boolean restartsNodes;
   private final boolean mayStepShardTime;
@@ -38,6 +42,7 @@ public final class MajorityWallTime {
   public MajorityWallTime(Cluster cluster) {
     this.cluster = cluster;
     Scenario scenario = cluster.getShard(0).getScenario();
+    this.keepsTimingAssumption = scenario.isWithinTimingAssumption();
     this.stopsNodeClock = scenario.stopsNodeClock();
     this.restartsNodes =
         !scenario.moveFaults.isEmpty()
@@ -54,6 +59,9 @@ public final class MajorityWallTime {
 
   /** Returns a time after which no deadline has passed yet. */
   public long getLatestMillis() {
+    if (!keepsTimingAssumption) {
+      return Long.MAX_VALUE;
+    }
     return convertToMillis(findHighestValue(MachineClock::getHighestSkewNanos, restartsNodes))
         + TOLERANCE_MILLIS;
   }
@@ -68,7 +76,7 @@ public final class MajorityWallTime {
 
   /** Returns a time through which every deadline has passed. A stopped clock allows no bound. */
   public long getEarliestMillis() {
-    return stopsNodeClock
+    return stopsNodeClock || !keepsTimingAssumption
         ? Long.MIN_VALUE
         : convertToMillis(-findHighestValue(clock -> -clock.getLowestSkewNanos(), restartsNodes))
             - TOLERANCE_MILLIS;
