@@ -18,7 +18,7 @@ All of these were worked through on paper before any code; only the last was bui
 
 A rise cannot be told from a link that became faster, so restoring a slow link costs the two ends a new measurement, and
 quorum reads meanwhile. That is time, not an answer. A rise of up to 8 ms voids nothing, since real links vary by that much
-([measurements](separate-machines.md#why-the-sale-had-runs-at-70-ms)).
+([measurements](separate-machines.md#why-the-sale-had-runs-at-70-ms)). Since [bug 1113](bug-1113-faster-link-stops-local-reads.md), one exchange of packets replaces that new measurement.
 
 ## Version order
 The first idea was to stamp wall time and delay the acknowledgement by twice the clock error. A wall clock that steps 10 s

@@ -80,7 +80,7 @@ Choosing machines by `check-network` did not help: clients with 0.1 to 0.3 cores
 
 ### Open
 - **1112: writes get `BUSY` on noisy hosts.** With `a0` down, `b0` coordinates 10,000 writes/s, which is above `WritePacer`'s floor; that floor was chosen for 8 shards. But run 5 refused writes at 5,000 a second per voter, while `c0` lagged by up to 6 s. [Its writes had probably failed over too](bug-1112-failover-exceeds-floor.md). The floor now rises after a failover, which has run only on virtual time.
-- **1113: a link that becomes faster stops local reads.** In run 6, four nodes logged at once that their clock had lost 8 ms or the link from `c0` had become faster. Their gaps were infinite for about 2 s, and 2.5% of the run's reads in `a` and `b` needed a quorum. A standing queue at `c0` that drained would explain it, and [reproduces a shorter gap](bug-1113-faster-link-stops-local-reads.md) on virtual time.
+- **1113: a link that becomes faster stops local reads.** In run 6, four nodes logged at once that their clock had lost 8 ms or the link from `c0` had become faster. Their gaps were infinite for about 2 s, and 2.5% of the run's reads in `a` and `b` needed a quorum. A standing queue at `c0` that drained would explain it, and [reproduces a shorter gap](bug-1113-faster-link-stops-local-reads.md) on virtual time. It is fixed there, but was not run again on separate machines.
 - Plain reads go only to the voter, and so have no second copy to hedge with. `stock_routing: read_replica` was not tried.
 
 ## Third rehearsal

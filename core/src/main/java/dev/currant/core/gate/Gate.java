@@ -96,7 +96,8 @@ public final class Gate {
 
   /** Withdraws every claim in local time, after the local clock may have stopped. */
   public void discardHorizon() {
-    peers.forEach(peer -> peer.clock.discardOffset());
+    long nowNanos = local.getNowNanos();
+    peers.forEach(peer -> peer.clock.suspendOffset(nowNanos));
     dueClockUpdater.recordClockStop();
 
     horizonNanos = DISTANT_PAST;
@@ -108,7 +109,7 @@ public final class Gate {
     } else {
       table.advanceAllGates();
     }
-    snapshot = createSnapshot(local.getNowNanos());
+    snapshot = createSnapshot(nowNanos);
   }
 
   /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */

@@ -115,6 +115,7 @@ public final class Peer {
         newStatus.wallOffsetNanos(),
         nowNanos);
     clock.recordEcho(newStatus.echoNanos(), newStatus.echoSample(), header.clockReport, nowNanos);
+    clock.recordExchange(newStatus.echoNanos(), newStatus.echoSample(), header.sendNanos, nowNanos);
     boolean hasOffset = clock.hasOffset(nowNanos);
     roundTripNanos =
         Math.clamp(
@@ -278,6 +279,7 @@ public final class Peer {
     }
     promises.recordReplacement(incoming.getWatermark(), reached, nowNanos);
     incoming.setWatermark(reached, nowNanos);
+    clock.resumeOffsetIfConfirmed(reached.sendNanos());
   }
 
   /** Returns the newest watermark if the gate may rely on it, else null. */

@@ -10,7 +10,11 @@ import java.util.function.LongBinaryOperator;
  * on a symmetric link. The true offset is constant unless a clock stops, so a measurement is
  * adopted only after both bounds were stable, and no wall clock stepped, for over a round trip, and
  * stays in use while the link's delay changes. A bound that rises means a stopped clock or a faster
- * link, and voids the measurement, unless it is small enough for a link's usual variation.
+ * link, and suspends the measurement, unless it is small enough for a link's usual variation.
+ *
+ * <p>A stop raises one bound and lowers the other, while a faster link lowers neither. So the
+ * measurement resumes after an exchange of packets that began after the rise, and lowered neither
+ * bound. The rise still widens the bounds until the next measurement.
  *
  * <p>Wall clocks that agree give the offset too, also on an asymmetric link: it is the local wall
  * offset (wall time minus monotonic time) minus the peer's at the same instant. The peer's value is
@@ -22,9 +26,9 @@ public final class PeerClock {
   private static final long MIN_TOLERANCE_NANOS = Times.MILLISECOND / 2;
 
   /**
-   * How much faster a link may become without a new measurement. A stop of that length passes too,
-   * but {@link #getHighestOffset} charges it, and {@link #recordEcho} confirms nothing until the
-   * next measurement is adopted.
+   * How much faster a link may become without a suspension. A stop of that length passes too, but
+   * {@link #getHighestOffset} charges it, and {@link #recordEcho} confirms nothing until the next
+   * measurement is adopted.
    */
   private static final long MAX_SPEEDUP_NANOS = 6 * Times.MILLISECOND;
 
@@ -53,6 +57,16 @@ public final class PeerClock {
 
   private long confirmedNanos = Times.DISTANT_PAST;
 
+  // The adopted values, or those of the latest suspension. A further stop shows against these.
+  private long baselineSample;
+  private long baselineReport;
+
+  /** The local time of the latest suspension, or the distant past if none is in effect. */
+  private long suspendedNanos = Times.DISTANT_PAST;
+
+  /** When the peer sent the packet that completed the first matching exchange since then. */
+  private long resumablePeerNanos = Times.DISTANT_FUTURE;
+
   public PeerClock(long clockErrorNanos, long heartbeatNanos) {
     this.clockErrorNanos = clockErrorNanos;
     this.toleranceNanos = Math.max(MIN_TOLERANCE_NANOS, clockErrorNanos / 2);
@@ -69,20 +83,26 @@ public final class PeerClock {
   public long recordPacket(long sendNanos, long report, long nowNanos) {
     long sample = sendNanos - nowNanos;
     recentSamples.addSample(sample, nowNanos);
-    if (!hasOffset(nowNanos)) {
+    if (nowNanos - adoptedNanos > MAX_MEASUREMENT_AGE_NANOS) {
       return 0;
     }
     highestSampleSinceAdoption = Math.max(highestSampleSinceAdoption, sample);
     long maxRiseNanos =
         getMaxShiftNanos(nowNanos) + Math.min(MAX_SPEEDUP_NANOS, getRoundTripNanos() / 2);
-    if (sample > adoptedSample + maxRiseNanos) {
-      discardOffset();
-      return sample - adoptedSample;
+    boolean hasSampleRisen = sample > baselineSample + maxRiseNanos;
+    if (!hasSampleRisen && report <= baselineReport + maxRiseNanos) {
+      return 0;
     }
-    if (report > adoptedReport + maxRiseNanos) {
-      discardOffset();
+    long lostNanos = hasSampleRisen && !isSuspended() ? sample - baselineSample : 0;
+    baselineSample = Math.max(baselineSample, sample);
+    baselineReport = Math.max(baselineReport, report);
+    suspendOffset(nowNanos);
+    // A link cannot become faster by more than its round trip.
+    if (Math.max(baselineSample - adoptedSample, baselineReport - adoptedReport)
+        > getRoundTripNanos()) {
+      adoptedNanos = Times.DISTANT_PAST;
     }
-    return 0;
+    return lostNanos;
   }
 
   /**
@@ -111,8 +131,8 @@ public final class PeerClock {
       if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
         return;
       }
-      if (!matchesAdoptedReport(report, nowNanos)
-          || sample < adoptedSample - getMaxShiftNanos(nowNanos)) {
+      if (!matchesBaselineReport(report, nowNanos)
+          || sample < baselineSample - getMaxShiftNanos(nowNanos)) {
         validSincePeerNanos = anchorNanos + anchorSample;
       }
       adoptedWallEstimate.resetRange(localWallOffsets.lowestNanos - peerWallOffsets.highestNanos);
@@ -121,6 +141,9 @@ public final class PeerClock {
       highestSampleSinceAdoption = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
+      baselineSample = sample;
+      baselineReport = report;
+      suspendedNanos = Times.DISTANT_PAST;
     }
     anchorSample = sample;
     anchorReport = report;
@@ -144,7 +167,7 @@ public final class PeerClock {
     if (report != WindowedMaximum.EMPTY) {
       reportedNanos = Math.max(reportedNanos, echoNanos - 2 * periodNanos);
     }
-    if (matchesAdoptedReport(echoSample, nowNanos)) {
+    if (matchesBaselineReport(echoSample, nowNanos)) {
       confirmedNanos = echoNanos;
     }
   }
@@ -167,9 +190,41 @@ public final class PeerClock {
     return validSincePeerNanos;
   }
 
-  public void discardOffset() {
-    adoptedNanos = Times.DISTANT_PAST;
+  /** Withdraws the offset, since a clock may have stopped before {@code nowNanos}. */
+  public void suspendOffset(long nowNanos) {
+    suspendedNanos = nowNanos;
+    resumablePeerNanos = Times.DISTANT_FUTURE;
     anchorNanos = Times.DISTANT_FUTURE;
+  }
+
+  /**
+   * Records a packet that the peer sent at {@code sendNanos}, with its sample of the packet that
+   * was sent to it at {@code echoNanos}.
+   */
+  public void recordExchange(long echoNanos, long echoSample, long sendNanos, long nowNanos) {
+    if (isSuspended()
+        && echoNanos > suspendedNanos
+        && echoSample >= adoptedReport - getMaxShiftNanos(nowNanos)
+        && sendNanos - nowNanos >= adoptedSample - getMaxShiftNanos(nowNanos)) {
+      resumablePeerNanos = Math.min(resumablePeerNanos, sendNanos);
+    }
+  }
+
+  /**
+   * Ends a suspension if an exchange has matched, and the peer's stream is applied up to it. An
+   * exchange also matches if both clocks stopped, so no earlier promise or vote may be converted.
+   *
+   * @param appliedPeerNanos the send time of the newest watermark whose records are all applied
+   */
+  public void resumeOffsetIfConfirmed(long appliedPeerNanos) {
+    if (isSuspended() && appliedPeerNanos >= resumablePeerNanos) {
+      validSincePeerNanos = resumablePeerNanos;
+      suspendedNanos = Times.DISTANT_PAST;
+    }
+  }
+
+  private boolean isSuspended() {
+    return suspendedNanos != Times.DISTANT_PAST;
   }
 
   /** Returns the best recent sample, or {@link WindowedMaximum#EMPTY}. */
@@ -183,7 +238,7 @@ public final class PeerClock {
   }
 
   public long getOffsetAgeNanos(long nowNanos) {
-    return nowNanos - adoptedNanos;
+    return nowNanos - (isSuspended() ? Times.DISTANT_PAST : adoptedNanos);
   }
 
   public long getRoundTripNanos() {
@@ -210,7 +265,8 @@ public final class PeerClock {
   }
 
   private long computeLowestOffset(long sample, long nowNanos) {
-    long estimate = combineEstimates(Math::min, nowNanos);
+    // A rise of the report may have been a stop of the peer's clock.
+    long estimate = combineEstimates(Math::min, nowNanos) - (baselineReport - adoptedReport);
     return Math.max(sample, estimate - clockErrorNanos) - getDrift(nowNanos);
   }
 
@@ -219,15 +275,21 @@ public final class PeerClock {
    * follow a stop of the peer's clock that the peer has not noticed yet.
    */
   public long getLowestOffsetAtSample(long sample, long nowNanos) {
-    long lateNanos = adoptedSample - sample;
-    return lateNanos > getMaxShiftNanos(nowNanos)
-        ? getLowestOffset(nowNanos) - lateNanos
-        : computeLowestOffset(Math.min(adoptedSample, sample), nowNanos);
+    long lateNanos = baselineSample - sample;
+    if (lateNanos <= getMaxShiftNanos(nowNanos)) {
+      return computeLowestOffset(Math.min(adoptedSample, sample), nowNanos);
+    }
+    long lowestOffset = getLowestOffset(nowNanos) - lateNanos;
+    // A faster link hides a part of the stop, but wall clocks that agree show all of it.
+    long slackNanos = clockErrorNanos + getDrift(nowNanos);
+    return newestWallEstimate >= sample - slackNanos
+        ? Math.min(lowestOffset, newestWallEstimate - slackNanos)
+        : lowestOffset;
   }
 
   /**
-   * A rise that voids nothing is still charged: it may be a short stop of the local clock, or an
-   * oscillator that exceeds the assumed drift.
+   * A rise is charged, whether or not it caused a suspension: it may be a short stop of the local
+   * clock, or an oscillator that exceeds the assumed drift.
    */
   public long getHighestOffset(long nowNanos) {
     long estimate = combineEstimates(Math::max, nowNanos);
@@ -247,12 +309,12 @@ public final class PeerClock {
    */
   public long getHighestPromiseOffset(long nowNanos) {
     long unseenRiseNanos =
-        adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
+        baselineReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
     return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
   }
 
-  private boolean matchesAdoptedReport(long report, long nowNanos) {
-    return hasOffset(nowNanos) && report >= adoptedReport - getMaxShiftNanos(nowNanos);
+  private boolean matchesBaselineReport(long report, long nowNanos) {
+    return hasOffset(nowNanos) && report >= baselineReport - getMaxShiftNanos(nowNanos);
   }
 
   private long getMaxShiftNanos(long nowNanos) {

@@ -18,6 +18,7 @@ class PeerClockTest {
   private long lostNanos;
   private long localSlewPpm;
   private long peerSlewPpm;
+  private long streamLagNanos;
 
   private void exchangeHeartbeats(long duration, long inbound, long outbound, long wallSkew) {
     for (long end = nowNanos + duration; nowNanos < end; nowNanos += HEARTBEAT) {
@@ -28,6 +29,9 @@ class PeerClockTest {
           trueOffset + wallSkew + nowNanos * localSlewPpm / 1_000_000,
           (nowNanos - inbound) * peerSlewPpm / 1_000_000,
           nowNanos);
+      long sendNanos = nowNanos + trueOffset - inbound;
+      clock.recordExchange(nowNanos - inbound - outbound, report, sendNanos, nowNanos);
+      clock.resumeOffsetIfConfirmed(sendNanos - streamLagNanos);
     }
   }
 
@@ -144,6 +148,80 @@ class PeerClockTest {
     assertThat(clock.hasOffset(nowNanos)).isFalse();
     exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
     assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 35", "35, 25", "25, 25"})
+  void resumesOneRoundTripAfterTheLinkBecameFaster(long inboundMillis, long outboundMillis) {
+    long inboundNanos = inboundMillis * MILLISECOND;
+    long outboundNanos = outboundMillis * MILLISECOND;
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    exchangeHeartbeats(inboundNanos + outboundNanos, inboundNanos, outboundNanos, 0);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
+    exchangeHeartbeats(2 * HEARTBEAT, inboundNanos, outboundNanos, 0);
+    assertBoundsContainTrueOffset(25 * MILLISECOND);
+  }
+
+  /** The link hides the local stop from the samples, or the peer's stop from the reports. */
+  @ParameterizedTest
+  @CsvSource({"20, 55, 35", "-20, 35, 55"})
+  void staysSuspendedAfterAStopThatASlowerLinkHides(
+      long stopMillis, long inboundMillis, long outboundMillis) {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    trueOffset += stopMillis * MILLISECOND;
+    clock.suspendOffset(nowNanos);
+    exchangeHeartbeats(
+        150 * MILLISECOND, inboundMillis * MILLISECOND, outboundMillis * MILLISECOND, 0);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
+  }
+
+  /** A link that becomes faster by the length of a stop makes the exchange match. */
+  @ParameterizedTest
+  @CsvSource({"10, 25, 25, 10000", "-10, 25, 25, 10000", "20, 55, 15, 0", "-20, 15, 55, 0"})
+  void boundsCoverAStopThatAFasterLinkHides(
+      long stopMillis, long inboundMillis, long outboundMillis, long wallSkewMillis) {
+    long wallSkewNanos = wallSkewMillis * MILLISECOND;
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, wallSkewNanos);
+    trueOffset += stopMillis * MILLISECOND;
+    clock.suspendOffset(nowNanos);
+    exchangeHeartbeats(
+        100 * MILLISECOND,
+        inboundMillis * MILLISECOND,
+        outboundMillis * MILLISECOND,
+        wallSkewNanos);
+    assertBoundsContainTrueOffset(25 * MILLISECOND);
+  }
+
+  /** Bug 1303. Both links change, so only the wall clocks show the whole stop. */
+  @Test
+  void lowestOffsetCoversAPeersStopThatLinkChangesHide() {
+    exchangeHeartbeats(SECOND, 17 * MILLISECOND, MILLISECOND, 0);
+    trueOffset -= 38 * MILLISECOND;
+    exchangeHeartbeats(HEARTBEAT, MILLISECOND, 39 * MILLISECOND, 0);
+    assertThat(clock.hasOffset(nowNanos)).isTrue();
+    assertThat(clock.getLowestOffsetAtSample(trueOffset - MILLISECOND, nowNanos))
+        .isBetween(trueOffset - 2 * CLOCK_ERROR, trueOffset);
+  }
+
+  @Test
+  void staysSuspendedUntilTheStreamHasPassedTheExchange() {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    clock.suspendOffset(nowNanos);
+    streamLagNanos = 50 * MILLISECOND;
+    exchangeHeartbeats(110 * MILLISECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
+    exchangeHeartbeats(20 * MILLISECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+
+  @Test
+  void detectsAStopAfterItHasResumed() {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    exchangeHeartbeats(80 * MILLISECOND, 25 * MILLISECOND, 35 * MILLISECOND, 0);
+    trueOffset += 20 * MILLISECOND;
+    exchangeHeartbeats(100 * MILLISECOND, 25 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertThat(lostNanos).isEqualTo(30 * MILLISECOND);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
   }
 
   @Test

@@ -381,7 +381,7 @@ public final class Clients {
       } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
         countDynamicRead(call.path);
       }
-      if ((call.isWrite || (call.isTokenless && !call.hasFallenBack()))
+      if ((call.isWrite || (call.isTokenless && !call.wasAnsweredByFallback()))
           && linearizability.recordReply(call.keyIndex, call.version)
           && call.isTokenless) {
         followNewVersion(call.keyIndex);

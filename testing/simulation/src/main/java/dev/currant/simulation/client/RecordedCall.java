@@ -30,6 +30,7 @@ public abstract class RecordedCall implements Request {
   public @Nullable ErrorCode errorCode;
   private double statedConfidence;
   private long fenceClock;
+  private boolean isExemptFallback;
 
   protected RecordedCall(boolean isWrite, int keyIndex, int regionIndex) {
     this.isWrite = isWrite;
@@ -73,9 +74,15 @@ public abstract class RecordedCall implements Request {
     return path == ReadPath.FALLBACK && fallbackNanos != RequestOptions.NO_FALLBACK;
   }
 
+  /** As {@link #hasFallenBack}, but also after {@link #exemptFromStaleness}. */
+  final boolean wasAnsweredByFallback() {
+    return isExemptFallback || hasFallenBack();
+  }
+
   /** Records a read as one at confidence 0, unless it rests on no clock. */
   final void exemptFromStaleness() {
     if (path != ReadPath.QUORUM && (statedConfidence >= confidence || hasFallenBack())) {
+      isExemptFallback |= hasFallenBack();
       mode = hasFallenBack() ? ReadRecord.Mode.DYNAMIC : mode;
       path = ReadPath.ESTIMATE;
       confidence = 0;
