@@ -13,6 +13,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [A peer that wakes from a freeze](waking-peers.md)
 - [The baseline](baseline.md)
 - [One shard on separate machines](scale-one-shard.md)
+- [The main job at full size, on four shards](scale-four-shards.md)
+- [Wall clocks that disagree delay plain reads](wall-clocks-delay-plain-reads.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)
 - [Client failover and hedging](client-failover.md)

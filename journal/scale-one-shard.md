@@ -87,3 +87,27 @@ Choosing machines by `check-network` did not help: clients with 0.1 to 0.3 cores
 The questions, before the full size is borrowed: do the fixes of bugs 1110 and 1112 hold on separate machines, does a lost machine get rebuilt under load, do plain reads fare better at read replicas, and does `poll-while-idle` work as committed?
 Each failure of these would spoil a run on four times the machines.
 The rule, fixed before the start: 6 node machines, 12 client machines and a hub. With polling on, a machine is exchanged once if one `check-network` reports over 0.2 cores of steal time. Nothing is exchanged after the load.
+
+The build was 5deffec6, and the cluster cost 67 core-hours. The hosts were quiet at first: the bare network had p99 3.7 to 5.3 ms without polling. The check with polling failed, since its clients started before the responders; the nodes had under 0.02 cores of steal time in it, and no machine was exchanged.
+**The load took 399 s, and no read replica fell behind.** All six checks held in every run. Runs 1 to 9 measured 30 to 40 s each.
+
+| run | idle CPUs | Java client's p99 in a / b / c, ms | plain reads' | remarks |
+| --- | --- | --- | --- | --- |
+| 1, at once after the load | halt | 3.7 / 7.3 / 208 | | |
+| 2 | halt | 26 / 9.0 / 14 | 31 / 38 / 118 | `c0` had 2.4 cores of steal time. |
+| 3, plain reads at read replicas | halt | 6.1 / 29 / 34 | 18 / 28 / 26 | Two clients had 0.7 and 1.3. |
+| 4 | poll | **5.1 / 5.3 / 6.1** | 20 / 17 / 22 | No machine that was looked at had over 0.14. |
+| 5, as 3 | poll | 4.7 / 6.2 / 4.8 | 20 / 5.4 / 8.1 | |
+| 6 | poll | 4.8 / 5.3 / 4.7 | 24 / 21 / 24 | |
+| 7, twice the rates | poll | 6.1 / 7.8 / 51 | | No read failed. 0.6% of the writes did, within 4 s. `c` had up to 465 ms for 2 s. |
+| 8 | poll | 4.0 / 9.0 / 4.3 | 4.6 / 9.7 / 5.4 | |
+| 9 | poll | 4.4 / 10.1 / 5.6 | 5.3 / 9.5 / 6.7 | |
+
+No request failed in these runs except in run 7, so the fix of bug 1112 held. Plain reads were slow because [the machines ran no NTP](wall-clocks-delay-plain-reads.md). They also doubled a voter's packets, to 24,000 to 27,000 a second inbound.
+
+Run 10 had chrony, and lasted 300 s: a sale from 10 to 40 s, `c0` frozen from 50 to 58 s, and `a0`'s machine destroyed at 80 s. A new process started at 132 s, had its snapshot at 233 s, and served at 257 s.
+The Java client failed no read in the faults, with p99 4.7 ms beside the frozen voter and 9.2 beside the lost one. But the run showed three new faults:
+
+1. **One Java client failed nearly all reads for 8 s** as the sale began, while Lettuce in the same process was fine. The first updates deoptimize about 30 methods of the client, and its I/O thread did not recover from falling behind. A pause of 150 ms on one core gave the same errors on one machine.
+2. **All plain reads at the rebuilt voter timed out** from the moment that it served, with a cold cache and `direct_io`. Before that it had forwarded them.
+3. **Plain reads in the healthy regions had p99 143 and 215 ms**, in bursts from the start of the snapshot on. Writes had 400 to 550 ms in the same half seconds, and the Java client's reads were not affected. That the donor's disk delays its votes is a guess.
