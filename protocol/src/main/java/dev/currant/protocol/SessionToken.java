@@ -25,6 +25,9 @@ public final class SessionToken {
 
   private @Nullable SessionToken mirror;
 
+  /** See {@link #recordLocalAnswer}. */
+  private long localAnswerClock;
+
   // Consecutive requests mostly carry the same token, and get the same one back.
   private @Nullable Buffers lastEncoded;
   private @Nullable Buffers lastDecoded;
@@ -42,6 +45,7 @@ public final class SessionToken {
   public SessionToken copyToken() {
     SessionToken copy = new SessionToken(clusterTag, regionClocks.clone());
     copy.highestRemoteClock = highestRemoteClock;
+    copy.localAnswerClock = localAnswerClock;
     return copy;
   }
 
@@ -94,6 +98,7 @@ public final class SessionToken {
       regionClocks[index] = Math.max(regionClocks[index], other.regionClocks[index]);
     }
     highestRemoteClock = Math.max(highestRemoteClock, other.highestRemoteClock);
+    localAnswerClock = Math.max(localAnswerClock, other.localAnswerClock);
   }
 
   /**
@@ -162,8 +167,22 @@ public final class SessionToken {
     return highestRemoteClock;
   }
 
+  /** Call this after merging an answer of the node that holds this object. */
+  public void recordLocalAnswer() {
+    localAnswerClock = getHighestClock();
+    if (mirror != null) {
+      mirror.recordLocalAnswer();
+    }
+  }
+
+  /** Returns the highest clock as of the last {@link #recordLocalAnswer}, or 0. */
+  public long getLocalAnswerClock() {
+    return localAnswerClock;
+  }
+
   public void clearClocks() {
     highestRemoteClock = 0;
+    localAnswerClock = 0;
     Arrays.fill(regionClocks, 0);
   }
 

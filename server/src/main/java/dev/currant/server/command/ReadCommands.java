@@ -84,7 +84,9 @@ final class ReadCommands {
       replies.recordUnprovenRead();
     }
     LocalReplicaView replica =
-        dispatcher.reads.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
+        dispatcher.reads.defersToVoter(settings)
+                || dispatcher.reads.prefersOtherCopy(settings)
+                || (!settings.tagged && replies.hasBarrier())
             ? null
             : dispatcher.shard.getReadView(settings.options);
     RequestOptions options = dispatcher.shard.prepareOptions(settings);

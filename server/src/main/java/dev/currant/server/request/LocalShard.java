@@ -51,6 +51,7 @@ public final class LocalShard {
   private boolean serving;
   private boolean answersBeforeServing;
   private boolean laggingReadReplica;
+  private boolean slowerThanOtherCopies;
 
   LocalShard(
       NodeConfig config,
@@ -118,10 +119,15 @@ public final class LocalShard {
     serving = view != null && view.instance().isServing();
     answersBeforeServing =
         !serving && view != null && view.instance().replica().answersBeforeServing();
+    boolean isResuming = instance != null && instance.replica().isResuming();
     laggingReadReplica =
-        isReadReplica
-            && view != null
-            && (view.instance().replica().isIsolated() || view.instance().replica().isResuming());
+        isReadReplica && instance != null && (isResuming || instance.replica().isIsolated());
+    // Another region is faster than a lagging replica, but not faster than the disk.
+    slowerThanOtherCopies =
+        isResuming
+            || (instance != null
+                && handbackFence.isEnabled()
+                && instance.storage().cacheWarmingCheck().test(Long.MAX_VALUE));
     return serving || answersBeforeServing ? view : null;
   }
 
@@ -131,6 +137,14 @@ public final class LocalShard {
    */
   boolean isLaggingReadReplica() {
     return laggingReadReplica;
+  }
+
+  /**
+   * Returns whether, at {@link #beginPipeline}, the replica lagged, or was filling its row cache in
+   * a region with another copy.
+   */
+  boolean isSlowerThanOtherCopies() {
+    return slowerThanOtherCopies;
   }
 
   public boolean hasFeatureLevel(int level) {
@@ -219,6 +233,7 @@ public final class LocalShard {
     mergeClocks(settings.token, replica, Math.min(commitClock, sessionClock));
     if (settings.usesLeases && needsTime) {
       settings.token.mergeLocalClock(regionIndex, sessionClock);
+      settings.token.recordLocalAnswer();
     }
   }
 
@@ -238,6 +253,7 @@ public final class LocalShard {
       // before this clock, so it fails the session's reads; every member is already past it.
       token.mergeClock(fenceRegionIndex, replica.instance().replica().getVotingStartClock());
     }
+    token.recordLocalAnswer();
   }
 
   /** Sets the session clock of {@code settings} from its token, and returns its options. */

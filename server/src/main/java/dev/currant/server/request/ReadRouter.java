@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts reads at the local replica, or forwards them if it does not store the key, is not serving,
- * or refuses them. Owned by one I/O thread.
+ * refuses them, or would be slow. Owned by one I/O thread.
  */
 public final class ReadRouter {
   private final Clock clock;
@@ -98,7 +98,23 @@ public final class ReadRouter {
     return isReadReplica && settings.monotonic && !isTakeover;
   }
 
+  /**
+   * Returns whether a read tries another copy first, since a stock client keeps a node that is not
+   * ready. That includes cached rows: each local answer would give the connection a token that the
+   * other copy has to wait for. See journal/bug-1400-unready-voter-keeps-plain-reads.md.
+   */
+  public boolean prefersOtherCopy(RequestSettings settings) {
+    return shard.isSlowerThanOtherCopies()
+        && settings.options.tokenless
+        && !(settings.local || settings.monotonic || settings.usesLeases)
+        && !settings.options.acceptsUnprovenRow();
+  }
+
   void startRead(Operation read) {
+    startRead(read, /* requiresLocalCopy= */ false);
+  }
+
+  private void startRead(Operation read, boolean requiresLocalCopy) {
     RequestSettings settings = read.request.settings;
     long nowNanos = clock.getMonotonicNanos();
     read.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
@@ -110,10 +126,23 @@ public final class ReadRouter {
     LocalReplicaView replica = shard.getReadView(settings.options);
     if (replica == null || !replica.slots().canRead(read.slot) || defersToVoter(settings)) {
       forwardRead(read, null);
+    } else if (!requiresLocalCopy && prefersOtherCopy(settings)) {
+      remoteCalls.forwardOperation(
+          shard.getShardIndex(read.slot), read, outcome -> receiveOptionalOutcome(read, outcome));
     } else {
       RequestOptions options = shard.copyOptions(settings, read.deadlineNanos - nowNanos);
       options.fallbackNanos = settings.computeFallbackNanos(nowNanos);
       replica.reader().readAsync(read.key, read.slot, options, new LocalRead(read, replica));
+    }
+  }
+
+  /** The local replica takes the read if no other copy is serving. */
+  private void receiveOptionalOutcome(Operation read, Outcome outcome) {
+    if (outcome.errorCode == ErrorCode.UNAVAILABLE) {
+      shard.beginPipeline();
+      startRead(read, /* requiresLocalCopy= */ true);
+    } else {
+      receiveOutcome(read, outcome);
     }
   }
 

@@ -131,17 +131,17 @@ final class RemoteCalls {
           callback.accept(outcome);
         };
     Call wholeTokenCall = new Call(operation, RequestSettings.NO_AGED_CLOCK, recorder);
-    // The local replica's answers have no record.
     if (settings.agedClock == RequestSettings.NO_AGED_CLOCK
-        || shardIndex == localShardIndex
         || clock.getMonotonicNanos() - settings.agedSampleNanos
             >= ForwardedVersions.RETENTION_NANOS) {
       return wholeTokenCall;
     }
     long minVersion = versions.getVersion(operation.key);
+    // The local replica's answers have no record by key.
+    long localClock = shardIndex == localShardIndex ? settings.token.getLocalAnswerClock() : 0;
     return new Call(
         operation,
-        settings.agedClock,
+        Math.max(settings.agedClock, localClock),
         outcome -> {
           if (outcome.isFailure() || outcome.version >= minVersion) {
             recorder.accept(outcome);

@@ -52,7 +52,7 @@ public final class RequestSettings {
   public boolean explicitToken;
 
   /**
-   * A clock that covers what the connection has seen of other shards, except the {@link
+   * A clock that covers what the connection has seen through other nodes, except the {@link
    * ForwardedVersions} from {@link #agedSampleNanos} on; or {@link #NO_AGED_CLOCK}.
    */
   public long agedClock = NO_AGED_CLOCK;

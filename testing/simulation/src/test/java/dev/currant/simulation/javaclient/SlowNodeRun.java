@@ -40,6 +40,8 @@ final class SlowNodeRun implements ServerWorkload {
     JAVA_CLIENT,
     /** Plain commands to the region's voter of shard 1. */
     FORWARDER,
+    /** Plain commands to the impaired voter. */
+    VOTER,
     /** Plain commands to the region's read replica. */
     READ_REPLICA
   }
@@ -190,9 +192,9 @@ final class SlowNodeRun implements ServerWorkload {
   private void connectClient() {
     if (route != Route.JAVA_CLIENT) {
       node =
-          route == Route.FORWARDER
-              ? cluster.getMachine(1, regionIndex)
-              : cluster.getMachine(0, scenario.replicas.replicaCount + regionIndex);
+          route == Route.READ_REPLICA
+              ? cluster.getMachine(0, scenario.replicas.replicaCount + regionIndex)
+              : cluster.getMachine(route == Route.FORWARDER ? 1 : 0, regionIndex);
       readConnection = new PlainConnection(cluster, node);
       hotKeyConnection = new PlainConnection(cluster, node);
       writeConnection = new PlainConnection(cluster, node);

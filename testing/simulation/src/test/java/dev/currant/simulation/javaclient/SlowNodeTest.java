@@ -161,6 +161,21 @@ final class SlowNodeTest {
     assertThat(run.reads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
   }
 
+  /** Bug 1400. The voter lags by 0.8 s when the traffic starts. */
+  @ParameterizedTest
+  @CsvSource({"true, 10", "false, 22"})
+  void laggingVoterForwardsPlainReads(boolean hasReadReplicas, double limitMillis) {
+    SlowNodeRun run = new SlowNodeRun(1, Route.VOTER, Impairment.NONE, 0, hasReadReplicas);
+    run.scenario.replicas.faults.add(
+        new Fault(FaultKind.REPLICA_THREAD_PAUSE, 1200 * MILLISECOND, 6 * SECOND, 0));
+    run.measuredEndNanos = 7 * SECOND;
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(99)).isLessThan(limitMillis);
+    assertThat(run.hotKeyValues).isSorted();
+  }
+
   private static void runWithoutFailedReads(SlowNodeRun run) {
     assertThat(run.runTraffic()).isEmpty();
     assertThat(run.reads.errors).isEmpty();
