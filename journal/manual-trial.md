@@ -49,4 +49,4 @@ It also ran the operator's pages on three nodes with TLS: deployment, a named us
 | Names in the docs and in comments that the source lacks | One renamed method in a test's comment |
 | Scripts and scenarios that nothing names | `benchmarks/rolling-restart.sh`, which a fault of `bench` had replaced. Five other scripts are now in `benchmarking.md`. |
 | Runs of six equal lines | A second RESP client in the network reproductions, now deleted. The others are fixtures of tests, options of commands and short overrides, and stay. |
-| Planted bugs whose text no longer occurs in the source | 2 of 241, at which `run-planted-bugs` stopped. Both were adapted, and compile. Neither failed in the first 400 seeds; the importer's once took 579. |
+| Planted bugs whose text no longer occurs in the source | 2 of 241, at which `run-planted-bugs` stopped. Both were adapted, and all 241 then compiled. **No seed has caught either since:** 400 ran for the server's, and the importer's search ended at seed 773, which at 624de6e7 failed without it too. |
