@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class VersionBoundTest {
+  private static final long OTHER_SHARD_CLOCK = 9007;
+
   private final Set<Socket> scanningSockets = ConcurrentHashMap.newKeySet();
 
   private void answerOneScanPerConnection(FakeNode.Command command) {
@@ -39,6 +41,43 @@ class VersionBoundTest {
       assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE).values())
           .hasSize(32)
           .allMatch(bound -> bound >= 800);
+    }
+  }
+
+  /** As a node does, merges the request's token into the reply's. */
+  private static void answerScan(FakeNode.Command command, long shardClock) {
+    String otherShardToken = FakeCluster.formatToken(OTHER_SHARD_CLOCK);
+    String token =
+        otherShardToken.equals(command.getOption("SESSION"))
+            ? otherShardToken
+            : FakeCluster.formatToken(shardClock);
+    command.replyRaw(encodeArray(encodeBulk("0"), encodeArray(), encodeBulk(token)));
+  }
+
+  @Test
+  void boundOmitsTheClockOfAnEarlierForwardedWrite() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CurrantClient client =
+          cluster.connectClient(cluster.createConfig().setNearCacheBytes(1 << 20));
+      cluster.getNode(0).handler = command -> command.replyCommitted(OTHER_SHARD_CLOCK);
+      client.set(new byte[] {1}, new byte[] {1}, FakeCluster.LONG_DEADLINE);
+      cluster.getNode(0).handler = command -> answerScan(command, 807);
+
+      assertThat(client.fetchVersionBounds(FakeCluster.LONG_DEADLINE).values())
+          .containsExactly(807L);
+    }
+  }
+
+  @Test
+  void boundOmitsTheClockOfAnotherRangeThatWasForwarded() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 2)) {
+      cluster.rangesPerShard = 2;
+      cluster.getNode(0).handler =
+          command ->
+              answerScan(command, command.arguments.get(1).equals("0") ? OTHER_SHARD_CLOCK : 807);
+
+      assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE).values())
+          .containsExactly(OTHER_SHARD_CLOCK, 807L, 807L, 807L);
     }
   }
 

@@ -203,7 +203,7 @@ public final class MultiplexingClient implements CurrantClient {
       int generation = dispatcherTable.getRoutes().generation;
       NavigableMap<Integer, Long> bounds =
           new ClientSession(context, dispatcherTable).fetchVersionBounds(options);
-      // A new slot map has other ranges, and merges the session's tokens of all shards.
+      // A new slot map has other ranges.
       if (dispatcherTable.getRoutes().generation == generation) {
         return bounds;
       }

@@ -32,7 +32,6 @@ import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
-import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.UpdateCommand;
@@ -221,28 +220,31 @@ public final class ClientSession implements Session {
   /** A scan waits until its replica is current, so its token covers the whole shard. */
   public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
     SlotRoutes routes = getRoutes();
-    Map<Integer, CompletableFuture<ScanPage>> pagesByFirstSlot = new TreeMap<>();
-    Map<ShardDispatcher, CompletableFuture<ScanPage>> lastPagesByDispatcher = new HashMap<>();
+    Map<Integer, ScanRequest> scansByFirstSlot = new TreeMap<>();
+    Map<ShardDispatcher, ScanRequest> lastScansByDispatcher = new HashMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      if (slot == 0 || !findDispatcher(routes, slot).equals(findDispatcher(routes, slot - 1))) {
+      ShardDispatcher dispatcher = findDispatcher(routes, slot);
+      if (slot == 0 || !dispatcher.equals(findDispatcher(routes, slot - 1))) {
         // A node reserves a whole page of memory for each scan, and a shard can have many ranges.
-        CompletableFuture<ScanPage> previousPage =
-            lastPagesByDispatcher.get(findDispatcher(routes, slot));
-        if (previousPage != null) {
-          context.platform.awaitResult(previousPage);
+        ScanRequest previousScan = lastScansByDispatcher.get(dispatcher);
+        if (previousScan != null) {
+          context.platform.awaitResult(previousScan.getFuture());
         }
-        CompletableFuture<ScanPage> page = scanAsync((long) slot << Integer.SIZE, 1, options);
-        lastPagesByDispatcher.put(findDispatcher(routes, slot), page);
-        pagesByFirstSlot.put(slot, page);
+        SessionTokens rangeTokens =
+            SessionTokens.createReceiveOnly(context.topology, routes.generation);
+        ScanRequest scan =
+            new ScanRequest(dispatcher, rangeTokens, options, (long) slot << Integer.SIZE, 1);
+        lastScansByDispatcher.put(dispatcher, scan);
+        scansByFirstSlot.put(slot, scan);
+        var unused = submitRequest(routes, scan);
       }
     }
     NavigableMap<Integer, Long> bounds = new TreeMap<>();
-    pagesByFirstSlot.forEach(
-        (slot, page) -> {
-          context.platform.awaitResult(page);
-          SessionToken token = context.topology.createEmptyToken();
-          tokens.getShardToken(findDispatcher(routes, slot).getShard()).mergeInto(token);
-          bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
+    scansByFirstSlot.forEach(
+        (slot, scan) -> {
+          context.platform.awaitResult(scan.getFuture());
+          long clock = scan.session.getFloorClock(scan.getShard());
+          bounds.put(slot, clock | Versions.REPLICA_INDEX_MASK);
         });
     return bounds;
   }

@@ -18,6 +18,7 @@ public final class SessionTokens {
   private static final int MAX_IMPORT_CHARACTERS = 256;
 
   private final Topology topology;
+  private final boolean sendsTokens;
 
   /** Replaced by a longer copy when shards are added. Changed only under the lock. */
   private volatile AtomicReferenceArray<@Nullable ShardToken> shardTokens;
@@ -27,9 +28,23 @@ public final class SessionTokens {
   private volatile long importClock;
 
   public SessionTokens(Topology topology, int routesGeneration) {
+    this(topology, routesGeneration, /* sendsTokens= */ true);
+  }
+
+  private SessionTokens(Topology topology, int routesGeneration, boolean sendsTokens) {
+    this.sendsTokens = sendsTokens;
     this.routesGeneration = routesGeneration;
     this.topology = topology;
     this.shardTokens = new AtomicReferenceArray<>(topology.shards.size());
+  }
+
+  /**
+   * Returns tokens that collect the clocks of replies, while their requests carry an empty token. A
+   * node echoes a request's token, and the client's may hold another shard's clock from a forwarded
+   * reply.
+   */
+  public static SessionTokens createReceiveOnly(Topology topology, int routesGeneration) {
+    return new SessionTokens(topology, routesGeneration, /* sendsTokens= */ false);
   }
 
   /** From this call on, an export covers the shard. */
@@ -81,7 +96,9 @@ public final class SessionTokens {
 
   /** Only the shard's I/O thread may call this method. */
   public byte[] encodeShardToken(ShardState shard, boolean checksVersions) {
-    return getShardToken(shard).encodeText(importText, checksVersions);
+    return sendsTokens
+        ? getShardToken(shard).encodeText(importText, checksVersions)
+        : topology.createEmptyToken().encodeText();
   }
 
   public String exportToken() {
