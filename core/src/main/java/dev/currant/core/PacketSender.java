@@ -1,10 +1,12 @@
 package dev.currant.core;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.hold.HoldMargin;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.Section;
@@ -161,6 +163,11 @@ final class PacketSender {
     }
     if (!precedesVotes) {
       report.writeTo(peer.writer);
+    }
+    if (!peer.isServing() && local.getState() == ReplicaState.SERVING) {
+      long wallNanos = nowNanos + local.clock.getWallOffsetNanos();
+      new DeadlineClockReport(wallNanos - local.deadlineClock.getUnixNanos(nowNanos))
+          .writeTo(peer.writer);
     }
     peer.receipts
         .createStatus(

@@ -10,6 +10,7 @@ import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldReport;
@@ -52,6 +53,7 @@ public final class Peer {
 
   private IncomingStream incoming = new IncomingStream(0);
   private @Nullable PeerStatus status;
+  private @Nullable DeadlineClockReport deadlineClockReport;
   private long statusSendNanos = DISTANT_PAST;
   private long lastContactNanos = DISTANT_PAST;
   private boolean serving;
@@ -159,6 +161,14 @@ public final class Peer {
 
   public @Nullable PeerStatus getStatus() {
     return status;
+  }
+
+  public void recordDeadlineClockReport(DeadlineClockReport report) {
+    deadlineClockReport = report;
+  }
+
+  @Nullable DeadlineClockReport getDeadlineClockReport() {
+    return deadlineClockReport;
   }
 
   public boolean isServing() {

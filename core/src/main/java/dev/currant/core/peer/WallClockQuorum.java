@@ -1,8 +1,10 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.time.DeadlineClock.WallOffsets;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.PeerStatus;
 import java.util.Arrays;
 
@@ -16,6 +18,7 @@ public final class WallClockQuorum {
   private static final long AGREEMENT_NANOS = Times.SECOND;
   private static final long UPDATE_INTERVAL_NANOS = 10 * Times.MILLISECOND;
   private static final long MAX_MEASUREMENT_NANOS = 2 * Times.SECOND;
+  private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -24,6 +27,9 @@ public final class WallClockQuorum {
   private final long[] lowestOffsets;
   private final long[] highestOffsets;
   private final long[] estimatedOffsets;
+
+  /** The deadline clock of a peer that served during this start, minus the local monotonic time. */
+  private long peerUnixOffset = NO_OFFSET;
 
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
   private long steppingEndNanos = Times.DISTANT_FUTURE;
@@ -50,9 +56,15 @@ public final class WallClockQuorum {
     if (majorityIndex < 0) {
       return;
     }
-    local.deadlineClock.adjustToWallClocks(
-        new WallOffsets(lowestOffsets[majorityIndex], highestOffsets[majorityCount - 1]),
-        new WallOffsets(estimatedOffsets[majorityIndex], estimatedOffsets[majorityCount - 1]));
+    WallOffsets estimates =
+        new WallOffsets(estimatedOffsets[majorityIndex], estimatedOffsets[majorityCount - 1]);
+    if (peerUnixOffset != NO_OFFSET && local.getState() == ReplicaState.RECOVERING) {
+      local.deadlineClock.stepToward(peerUnixOffset, estimates);
+    } else {
+      local.deadlineClock.adjustToWallClocks(
+          new WallOffsets(lowestOffsets[majorityIndex], highestOffsets[majorityCount - 1]),
+          estimates);
+    }
     if (local.config.isReadReplica()) {
       return;
     }
@@ -80,6 +92,7 @@ public final class WallClockQuorum {
   /** Returns the number of voters whose wall clock is known. */
   private int collectSortedOffsets(long nowNanos) {
     long localOffset = local.clock.getWallOffsetNanos();
+    peerUnixOffset = NO_OFFSET;
     int knownCount = 0;
     if (!local.config.isReadReplica()) {
       lowestOffsets[0] = localOffset;
@@ -103,6 +116,10 @@ public final class WallClockQuorum {
             lowest <= localOffset && localOffset <= highest
                 ? localOffset
                 : lowest + Math.min(highest - lowest, peer.getRoundTripNanos()) / 2;
+        DeadlineClockReport report = peer.getDeadlineClockReport();
+        if (report != null) {
+          peerUnixOffset = estimatedOffsets[knownCount] - report.wallLeadNanos();
+        }
         knownCount++;
       }
     }

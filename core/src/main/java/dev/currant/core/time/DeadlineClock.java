@@ -49,6 +49,11 @@ public final class DeadlineClock {
     unixOffsetNanos = mustStep ? estimates.clampOffset(earlierNanos) : boundedNanos;
   }
 
+  /** Steps to {@code offsetNanos}, as far as {@code estimates} allow. For the replica thread. */
+  public void stepToward(long offsetNanos, WallOffsets estimates) {
+    unixOffsetNanos = estimates.clampOffset(offsetNanos);
+  }
+
   /** Returns the shard's time minus the Unix time; 0 while the shard follows its wall clocks. */
   public long getShardLeadMillis(long nowNanos) {
     return computeLeadMillis(shardClock.getClockAt(nowNanos) - nowNanos);

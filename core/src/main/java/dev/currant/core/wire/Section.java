@@ -19,7 +19,8 @@ public enum Section {
   SEQUENCER_STATUS(16),
   DISK_REPORT(20),
   /** A linear combination of the segments of a {@link ParityWindow}. From feature level 2. */
-  WINDOW_PARITY(30);
+  WINDOW_PARITY(30),
+  DEADLINE_CLOCK_REPORT(70);
 
   /**
    * A section with this code or a higher one continues with an unsigned 16-bit length. A release

@@ -122,17 +122,38 @@ class CorrectedClockExpiryTest {
     assertThat(hasValue(shard, /* timeoutMillis= */ 10)).isEqualTo(expectsValue);
   }
 
-  /** Known issue: see journal/bug-1302-restart-follows-one-wrong-clock.md. */
-  @Test
-  void knownIssueRestartedVoterOfALeadingShardFollowsItsWrongClock() {
-    ScriptedShard shard = startWithCorrectedClocks(HOUR).shard();
-    shard.getNode(0).getClock().stepWallClock(HOUR);
+  /**
+   * Bug 1302. Voter 0 restarts, and reaches only voter 1. With clocks over 5 s apart, it would not
+   * serve.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1, 4", "0, -4", "1, -4"})
+  void restartedVoterTakesItsPeersTimeBesideOneWrongClock(int wrongNodeIndex, int errorSeconds) {
+    ScriptedShard shard = startWithCorrectedClocks(errorSeconds * SECOND).shard();
+    shard.getNode(wrongNodeIndex).getClock().stepWallClock(errorSeconds * SECOND);
+    shard.runFor(500);
     shard.getLink(0, 2).cutCount++;
     shard.getLink(2, 0).cutCount++;
     shard.killNode(0, /* downMillis= */ 2000);
     shard.runFor(6000);
 
-    assertThat(shard.getReplica(0).getUnixMillis() - getTrueMillis(shard)).isGreaterThan(3_500_000);
+    long trueMillis = shard.getNode(2).getClock().readWallNanos() / MILLISECOND;
+    assertThat(shard.getNode(0).isServing()).isTrue();
+    assertThat(shard.getReplica(0).getUnixMillis() - trueMillis).isBetween(-20L, 20L);
+  }
+
+  /** Known issue: see journal/bug-1302-restart-follows-one-wrong-clock.md. */
+  @Test
+  void knownIssueLeadingShardThatRestartsWithoutAVoterFollowsOneWrongClock() {
+    ScriptedShard shard = startWithCorrectedClocks(HOUR).shard();
+    shard.getNode(0).getClock().stepWallClock(4 * SECOND);
+    shard.killNode(0, /* downMillis= */ 2000);
+    shard.killNode(1, /* downMillis= */ 2000);
+    shard.killNode(2, /* downMillis= */ 60_000);
+    shard.runFor(8000);
+
+    assertThat(shard.getNode(0).isServing()).isTrue();
+    assertThat(shard.getReplica(0).getUnixMillis() - getTrueMillis(shard)).isGreaterThan(3900);
   }
 
   /** A token can come from a shard whose time leads. */
