@@ -24,6 +24,12 @@ The first version failed 9 of 220 seeds with expiring keys, and the second 1 of 
 The eight were classified by their settings, not traced.
 `ExpirySessionTest` then failed by 2 ms, with skewed wall clocks on a link of 6 and 80 ms. No node can know the time there, so the bounds apply only within the timing assumption.
 
+Four more seeds failed among those from 50000000 on. Two were outside that assumption, and the others were mistakes of the check too:
+
+- **50006157.** A voter's wall clock lagged by 42 ms, and its deadline clock followed. The median voter was 108 ms away, so that link was probably not measured. With skewed wall clocks, the tolerance now includes the longest one-way delay.
+- **50010539.** A write got `UNKNOWN`, and a tombstone passed over it. It committed a second later, below a plain write that had replaced the tombstone, and no read returned it.
+  The check took it for the key's last value. It now skips such a write, unless a read returned it or it was acknowledged before the observation.
+
 ## 1115, seed 41000291: the product was wrong
 
 An import was killed, and its rerun read the checkpoint 0.4 s later. After the wait of 20 s the checkpoint differed, and the rerun stopped with "another run of this input is in progress".

@@ -5,7 +5,9 @@ import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -68,6 +70,9 @@ public final class ExpiryCheck {
   private final Predicate<Entry> isCommitted;
   private final List<Observation> observations = new ArrayList<>();
 
+  /** For each acknowledged version, the number of observations that preceded the reply. */
+  private final Map<Long, Integer> observationCountsByVersion = new HashMap<>();
+
   public ExpiryCheck(
       IntFunction<NavigableMap<Long, Entry>> rowsByKeyIndex, Predicate<Entry> isCommitted) {
     this.rowsByKeyIndex = rowsByKeyIndex;
@@ -76,6 +81,10 @@ public final class ExpiryCheck {
 
   public void addObservation(Observation observation) {
     observations.add(observation);
+  }
+
+  public void recordAcknowledgement(long version) {
+    observationCountsByVersion.putIfAbsent(version, observations.size());
   }
 
   /** Returns the version of the row from which a read got {@code version}. */
@@ -113,6 +122,9 @@ public final class ExpiryCheck {
     for (Entry row : rows.headMap(observation.version, true).descendingMap().values()) {
       hasExpired |= observation.mayHaveExpiredByEnd(row);
       if (row.getValue() != null && isCommitted.test(row)) {
+        if (!hasExpired && mayHaveCommittedOverwritten(row, observation, rows)) {
+          continue;
+        }
         if (!hasExpired) {
           throw createViolation(
               observation,
@@ -125,6 +137,23 @@ public final class ExpiryCheck {
         return;
       }
     }
+  }
+
+  /**
+   * A plain write that a result has passed over can still commit once a later plain write has
+   * replaced that result. It then takes effect just before that write, so no read returns it.
+   */
+  private boolean mayHaveCommittedOverwritten(
+      Entry row, Observation observation, NavigableMap<Long, Entry> rows) {
+    long version = row.getVersion();
+    return !row.isResult()
+        && rows.subMap(version, false, observation.version, true).values().stream()
+            .anyMatch(Entry::isResult)
+        && rows.tailMap(observation.version, false).values().stream()
+            .anyMatch(later -> !later.isResult())
+        && observationCountsByVersion.getOrDefault(version, Integer.MAX_VALUE)
+            > observations.indexOf(observation)
+        && observations.stream().noneMatch(other -> other.hasValue && other.version == version);
   }
 
   private static Violation createViolation(Observation observation, String reason) {

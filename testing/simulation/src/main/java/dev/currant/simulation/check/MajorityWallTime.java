@@ -7,6 +7,7 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -31,6 +32,7 @@ public final class MajorityWallTime {
           FaultKind.FAILED_FLUSH);
 
   private final Cluster cluster;
+  private final long toleranceMillis;
 
   /** Otherwise a node knows its peers' clocks only within a round trip, and no bound applies. */
   private final boolean keepsTimingAssumption;
@@ -42,6 +44,12 @@ public final class MajorityWallTime {
   public MajorityWallTime(Cluster cluster) {
     this.cluster = cluster;
     Scenario scenario = cluster.getShard(0).getScenario();
+    // Until a link is measured, a node cannot tell a wrong wall clock from the link's delay.
+    long maxDelayNanos =
+        scenario.timingModel.allowsWallClockSkew()
+            ? Arrays.stream(scenario.delayNanos).flatMapToLong(Arrays::stream).max().orElseThrow()
+            : 0;
+    this.toleranceMillis = TOLERANCE_MILLIS + maxDelayNanos / MILLISECOND;
     this.keepsTimingAssumption = scenario.isWithinTimingAssumption();
     this.stopsNodeClock = scenario.stopsNodeClock();
     this.restartsNodes =
@@ -63,7 +71,7 @@ public final class MajorityWallTime {
       return Long.MAX_VALUE;
     }
     return convertToMillis(findHighestValue(MachineClock::getHighestSkewNanos, restartsNodes))
-        + TOLERANCE_MILLIS;
+        + toleranceMillis;
   }
 
   /**
@@ -79,7 +87,7 @@ public final class MajorityWallTime {
     return stopsNodeClock || !keepsTimingAssumption
         ? Long.MIN_VALUE
         : convertToMillis(-findHighestValue(clock -> -clock.getLowestSkewNanos(), restartsNodes))
-            - TOLERANCE_MILLIS;
+            - toleranceMillis;
   }
 
   private long convertToMillis(long skewNanos) {

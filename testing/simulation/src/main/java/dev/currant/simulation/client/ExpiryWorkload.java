@@ -169,6 +169,9 @@ public final class ExpiryWorkload {
         _ -> {
           sampleClocks();
           call.observeUnixMillis(sampleDeadlineClocks());
+          if (call.hasSucceeded() && call.isWrite) {
+            clients.getExpiryCheck().recordAcknowledgement(call.version);
+          }
           boolean createsKey = call.condition == Update.Condition.ABSENT && !call.isSkipped;
           if (call.hasSucceeded() && (!call.isWrite || createsKey)) {
             boolean hasValue = !createsKey && call.writeId != ReadRecord.MISSING_VALUE;
