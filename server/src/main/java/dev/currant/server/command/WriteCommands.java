@@ -176,7 +176,7 @@ final class WriteCommands {
     if (format == WriteRequest.Format.EXISTING_COUNT) {
       dispatcher.reads.prepareRead(settings, session.readOnly);
       // The delete replaces the counted row before the reply.
-      settings.disableTokenlessHold();
+      settings.allowUnsettledRows();
     }
     return new WriteRequest(
         session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);

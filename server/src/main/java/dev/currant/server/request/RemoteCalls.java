@@ -355,7 +355,9 @@ final class RemoteCalls {
       addArgument(settings.originClockId);
       addArgument(settings.originClockNanos);
     }
-    if (settings.options.tokenless || settings.holdsInTakeover) {
+    // The delete of a DEL shares its settings with the read that counts the key.
+    boolean isRead = kind == Kind.READ || kind == Kind.PAGE;
+    if (isRead && (settings.options.tokenless || settings.holdsInTakeover)) {
       addArgument("SEEN");
       addArgument(settings.options.seenClock);
     }
@@ -370,7 +372,7 @@ final class RemoteCalls {
             kind,
             deadlineNanos,
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
-    request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
+    request.monotonic = settings.monotonic && isRead;
     request.checksVersions = checksVersions;
     request.fallbackNanos = settings.computeFallbackNanos(clock.getMonotonicNanos());
     if (operation != null && operation.write) {

@@ -175,13 +175,6 @@ public final class RequestSettings {
     options.tokenless = false;
   }
 
-  /** Lets a prepared read proceed as if it had a token. */
-  public void disableTokenlessHold() {
-    holdsInTakeover = false;
-    options.tokenless = false;
-    options.awaitsSettledEntries = false;
-  }
-
   /** Returns the deadline of work that starts at {@code nowNanos}. */
   long computeDeadlineNanos(long nowNanos) {
     return (explicitDeadline ? arrivalNanos : nowNanos) + options.timeoutNanos;

@@ -159,12 +159,14 @@ final class OrderPromises {
 
   /** {@code CHANGES} and the count of {@code DEL} may report a row before its due time. */
   private static boolean isHeldRead(KeyAccess access) {
-    return isTokenlessRead(access) && !access.command.name.equals("CHANGES");
+    return isTokenlessRead(access)
+        && !access.command.isWrite()
+        && !access.command.name.equals("CHANGES");
   }
 
   private static boolean isTokenlessRead(KeyAccess access) {
     Command command = access.command;
-    return !command.isWrite() && command.session == null && !command.zeroConfidence;
+    return access.isRead() && command.session == null && !command.zeroConfidence;
   }
 
   /** Without {@code hold_tokenless_reads}, only a voter with a read replica expects takeovers. */

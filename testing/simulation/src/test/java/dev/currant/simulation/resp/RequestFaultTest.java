@@ -142,6 +142,30 @@ final class RequestFaultTest {
     }
   }
 
+  /** Bug 1380. Voter 0 learns only late of voter 1's vote, which has committed the write. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deleteCountsKeyThatAnEarlierPlainReadReturned(int deleterShardIndex) {
+    ServerScenario scenario = new ServerScenario(new Scenario(1, 2, 2));
+    scenario.replicas.faults.add(
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, 2002 * MILLISECOND, 600 * MILLISECOND, 0));
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(2000);
+      String key = servers.findKey(0);
+      var _ = servers.sendCommand(servers.connectTo(0, 0), "SET", key, "value");
+      servers.runUntilMillis(2200);
+      CompletableFuture<RespValue> read = servers.sendCommand(servers.connectTo(0, 1), "GET", key);
+      servers.runUntilMillis(2300);
+      assertThat(read.resultNow()).hasToString("value");
+
+      CompletableFuture<RespValue> count =
+          servers.sendCommand(servers.connectTo(deleterShardIndex, 0), "DEL", key);
+      servers.runUntilMillis(3400);
+
+      assertThat(count.resultNow()).hasToString("1");
+    }
+  }
+
   /** Bug 951. Voter 0 learns only late of voter 1's vote, which has committed the write. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
