@@ -11,11 +11,13 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,12 @@ final class DueTimes {
   /** It may well pause again, and reads would then wait for the vote that a due time expects. */
   private static final long PAUSE_MEMORY_NANOS = 2 * Times.SECOND;
 
+  /** A vote's delay is remembered for one to two of these. */
+  private static final long VOTE_DELAY_PERIOD_NANOS = 5 * Times.SECOND;
+
+  /** By voter: how much longer than a round trip its votes for this replica's writes took. */
+  private final WindowedMaximum[] voteDelays;
+
   private final long[] lastPauseNanosByVoter;
   private final LocalReplica local;
   private final PeerSet peers;
@@ -47,6 +55,8 @@ final class DueTimes {
     this.peers = peers;
     this.lastPauseNanosByVoter = new long[local.config.replicaCount()];
     Arrays.fill(lastPauseNanosByVoter, DISTANT_PAST);
+    this.voteDelays = new WindowedMaximum[local.config.replicaCount()];
+    Arrays.setAll(voteDelays, _ -> new WindowedMaximum(VOTE_DELAY_PERIOD_NANOS));
     this.clock = local.recentVersions.clock;
   }
 
@@ -115,6 +125,7 @@ final class DueTimes {
    */
   void recordOwnVote(InFlightEntry inFlight, DueTime dueTime, long maturityNanos, long nowNanos) {
     if (!inFlight.gating && dueTime.getSettleNanos() == DISTANT_FUTURE) {
+      inFlight.dueChoiceNanos = nowNanos;
       // Peers that got the entry without a due time may have committed and returned it since.
       long dueNanos =
           inFlight.sentBeforeVote
@@ -127,6 +138,16 @@ final class DueTimes {
     // A copy that gets the row without these times waits for the longest reported hold instead.
     long dueNanos = dueTime.isKnown() ? dueTime.getLatestDueNanos() : DISTANT_PAST;
     local.recentInstalls.recordOwnHold(Math.max(maturityNanos, dueNanos) - nowNanos, nowNanos);
+  }
+
+  /**
+   * Call this for the first vote of {@code voter}. No lead covers a delay above the longest hold.
+   */
+  void recordVoteDelay(InFlightEntry inFlight, Peer voter, long nowNanos) {
+    long delayNanos = nowNanos - inFlight.dueChoiceNanos - voter.getRoundTripNanos();
+    if (inFlight.dueChoiceNanos != DISTANT_PAST && delayNanos <= local.config.maxHoldNanos()) {
+      voteDelays[voter.index].addSample(delayNanos, nowNanos);
+    }
   }
 
   DueBounds describeBounds(DueTime dueTime, long excessNanos) {
@@ -146,17 +167,24 @@ final class DueTimes {
       hasReaders |= peer.hasTokenlessReads() && peer.isReachable(nowNanos);
       isBusy |= peer.getExcessMarginNanos() > 0 && peer.isReachable(nowNanos);
     }
-    boolean isDegraded = payload instanceof EntryBatch;
+    boolean hasSilentVoter = false;
     for (Peer peer : peers) {
       long safeUntilNanos = peer.promises.getBaseSafeUntilNanos(nowNanos);
       if (hasReaders && safeUntilNanos < nowNanos - MIN_PAUSE_NANOS) {
         lastPauseNanosByVoter[peer.index] = nowNanos;
       }
-      isDegraded |= safeUntilNanos < nowNanos || hasPausedRecently(peer, nowNanos);
+      hasSilentVoter |= safeUntilNanos < nowNanos || hasPausedRecently(peer, nowNanos);
     }
+    boolean isDegraded = hasSilentVoter || payload instanceof EntryBatch;
     long marginNanos =
         local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
-    long dueNanos = Math.max(maturityNanos, nowNanos + predictLeadNanos(marginNanos, nowNanos));
+    // A disk that has stalled is likely to stall again. See
+    // journal/bug-1401-late-vote-delays-plain-reads.md.
+    ToLongFunction<Peer> margins =
+        hasReaders && hasSilentVoter
+            ? peer -> Math.max(marginNanos, voteDelays[peer.index].getMaximum(nowNanos))
+            : _ -> marginNanos;
+    long dueNanos = Math.max(maturityNanos, nowNanos + predictLeadNanos(margins, nowNanos));
     return hasReaders && !isBusy ? alignDueTime(dueNanos) : dueNanos;
   }
 
@@ -171,24 +199,24 @@ final class DueTimes {
   }
 
   /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
-  private long predictLeadNanos(long marginNanos, long nowNanos) {
+  private long predictLeadNanos(ToLongFunction<Peer> margins, long nowNanos) {
     long leadNanos =
         findQuorumLeadNanos(
-            peer -> peer.isSuspectedVoter(nowNanos) || hasPausedRecently(peer, nowNanos));
+            peer -> peer.isSuspectedVoter(nowNanos) || hasPausedRecently(peer, nowNanos), margins);
     if (leadNanos == DISTANT_FUTURE) {
-      leadNanos = findQuorumLeadNanos(peer -> peer.isSuspectedVoter(nowNanos));
+      leadNanos = findQuorumLeadNanos(peer -> peer.isSuspectedVoter(nowNanos), margins);
     }
-    return leadNanos == DISTANT_FUTURE
-        ? 0
-        : Math.min(leadNanos + marginNanos, local.config.maxHoldNanos());
+    return leadNanos == DISTANT_FUTURE ? 0 : Math.min(leadNanos, local.config.maxHoldNanos());
   }
 
-  private long findQuorumLeadNanos(Predicate<Peer> isExcluded) {
+  private long findQuorumLeadNanos(Predicate<Peer> isExcluded, ToLongFunction<Peer> margins) {
     return -peers.getRankedValue(
         peer ->
             isExcluded.test(peer)
                 ? -DISTANT_FUTURE
-                : -peer.getRoundTripNanos() / 2 - peer.getPromisedHoldNanos(),
+                : -peer.getRoundTripNanos() / 2
+                    - peer.getPromisedHoldNanos()
+                    - margins.applyAsLong(peer),
         local.config.getWriteQuorumPeerCount());
   }
 

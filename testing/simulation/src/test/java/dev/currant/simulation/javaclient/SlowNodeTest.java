@@ -176,6 +176,45 @@ final class SlowNodeTest {
     assertThat(run.hotKeyValues).isSorted();
   }
 
+  /** Bug 1401. The first stall precedes the measurement. */
+  @Test
+  void dueTimesCoverRepeatedFlushStallsBesideADeadVoter() {
+    SlowNodeRun run = createRunWithFlushStalls(3300 * MILLISECOND);
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
+    assertThat(run.hotKeyReads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
+    assertThat(run.writes.errors).isEmpty();
+  }
+
+  /** An expected failure: see journal/bug-1401-late-vote-delays-plain-reads.md. */
+  @Test
+  void knownIssueFirstFlushStallBesideADeadVoterDelaysPlainReads() {
+    SlowNodeRun run = createRunWithFlushStalls(SlowNodeRun.FAULT_START_NANOS);
+    run.measuredEndNanos = SlowNodeRun.FAULT_START_NANOS + SECOND;
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.hotKeyReads.computePercentileMillis(99)).isGreaterThan(READ_LIMIT_MILLIS);
+  }
+
+  /** Reads at voter 1, while voter 0 is dead and one flush of voter 2 per second takes 200 ms. */
+  private static SlowNodeRun createRunWithFlushStalls(long firstStallNanos) {
+    SlowNodeRun run =
+        new SlowNodeRun(1, Route.VOTER, Impairment.NONE, 1, /* hasReadReplicas= */ false);
+    run.scenario.replicas.faults.add(new Fault(FaultKind.CRASH, 3 * SECOND, 10 * SECOND, 0));
+    for (long startNanos = firstStallNanos;
+        startNanos < SlowNodeRun.FAULT_END_NANOS;
+        startNanos += SECOND) {
+      run.scenario.replicas.faults.add(
+          new Fault(
+              FaultKind.THROTTLED_DISK, startNanos, 20 * MILLISECOND, 2, 2, 200 * MILLISECOND));
+    }
+    run.measuredEndNanos = SlowNodeRun.FAULT_END_NANOS;
+    return run;
+  }
+
   private static void runWithoutFailedReads(SlowNodeRun run) {
     assertThat(run.runTraffic()).isEmpty();
     assertThat(run.reads.errors).isEmpty();
