@@ -123,7 +123,11 @@ record DemoReport(
     for (String reader : READERS) {
       RequestSummary normal = findSummary(run, reader, FAR_REGION_INDEX, Condition.NO_FAULT);
       RequestSummary frozen =
-          findSummary(run, reader, FAR_REGION_INDEX, Condition.FAULTY_NODE_KEYS);
+          findSummary(
+              run,
+              reader,
+              FAR_REGION_INDEX,
+              reader.equals(Demo.PLAIN) ? Condition.FAULTY_TARGET : Condition.FAULTY_NODE_KEYS);
       // A plain reply does not state its path.
       LongFunction<String> formatShare =
           count ->

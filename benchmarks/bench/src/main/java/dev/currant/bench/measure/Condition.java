@@ -5,6 +5,8 @@ public enum Condition {
   NO_FAULT("no fault"),
   /** One node was faulty, and it is the local replica of one of the request's keys. */
   FAULTY_NODE_KEYS("faulty node's keys"),
+  /** One node was faulty, and a stock client sent the request to it. No limit applies. */
+  FAULTY_TARGET("sent to faulty node"),
   /** One node was faulty, and the request did not need it. */
   OTHER_KEYS("other keys"),
   /** A link or several nodes were faulty, but the client could reach W connected replicas. */

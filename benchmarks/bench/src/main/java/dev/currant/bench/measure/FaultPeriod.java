@@ -2,6 +2,7 @@ package dev.currant.bench.measure;
 
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Fault;
+import dev.currant.bench.scenario.StockRouting;
 import java.util.BitSet;
 
 /**
@@ -70,6 +71,16 @@ public final class FaultPeriod {
     return fault instanceof Fault.OfNode node
         && node.regionIndex() == regionIndex
         && shards.get(node.shardIndex());
+  }
+
+  /** Returns whether a stock client sends a request for {@code shards} to the faulty node. */
+  boolean isFaultOfTarget(StockRouting routing, int regionIndex, BitSet shards) {
+    return fault instanceof Fault.OfNode node
+        && node.regionIndex() == regionIndex
+        && node.copyIndex() == (routing == StockRouting.READ_REPLICA ? 1 : 0)
+        && (routing == StockRouting.FORWARD
+            ? node.shardIndex() == 0
+            : shards.get(node.shardIndex()));
   }
 
   boolean isFaultOfVoter(int regionIndex, BitSet shards) {

@@ -1,6 +1,7 @@
 package dev.currant.bench.measure;
 
 import dev.currant.bench.runtime.Timeline;
+import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.Scenario;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -170,8 +171,7 @@ public final class RequestStatistics {
         period.localReplyNanos = sample.receivedNanos();
       }
     }
-    Condition condition =
-        classifier.classifyRequest(sample.regionIndex(), sample.shards(), overlappingPeriods);
+    Condition condition = classifySample(sample);
     String name = scenario.traffic().get(sample.trafficIndex()).name();
     int windowIndex =
         (int) (timeline.convertToSeconds(sample.scheduledNanos()) / RequestGroup.WINDOW_SECONDS);
@@ -183,6 +183,16 @@ public final class RequestStatistics {
       }
     }
     sendDelayMicros.recordValue((sample.sentNanos() - sample.scheduledNanos()) / 1000);
+  }
+
+  private Condition classifySample(RequestSample sample) {
+    return overlappingPeriods.size() == 1
+            && scenario.traffic().get(sample.trafficIndex()).client() != ClientMode.JAVA
+            && overlappingPeriods
+                .getFirst()
+                .isFaultOfTarget(scenario.stockRouting(), sample.regionIndex(), sample.shards())
+        ? Condition.FAULTY_TARGET
+        : classifier.classifyRequest(sample.regionIndex(), sample.shards(), overlappingPeriods);
   }
 
   private void addReadByKind(RequestSample read, RequestGroup group) {

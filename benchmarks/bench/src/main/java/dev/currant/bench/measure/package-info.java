@@ -7,6 +7,8 @@
  * <ul>
  *   <li>faulty node's keys: One node is faulty, and it is the local replica of a key of the
  *       request. Limits that apply: fault latency, success.
+ *   <li>sent to faulty node: As above, and a stock client sent the request to that node. No limit
+ *       applies.
  *   <li>other keys: One node is faulty, and the request does not need it. Limits that apply: fault
  *       latency, success.
  *   <li>link or several faults: The client still reaches W connected replicas. Limits that apply:

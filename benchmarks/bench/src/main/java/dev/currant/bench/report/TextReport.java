@@ -42,6 +42,7 @@ public final class TextReport {
     breakdown.printReadKinds(measurements.readKinds());
     breakdown.printClients(measurements.clients());
     printErrors();
+    breakdown.printFailurePeriods(measurements.series());
     printFaults();
     printStaleReads();
     printCalibration();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.currant.bench.runtime.Timeline;
+import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.ScenarioParser;
@@ -11,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestStatisticsTest {
   private static final Scenario SCENARIO =
@@ -39,6 +42,45 @@ class RequestStatisticsTest {
             tuple(ReadKind.SINGLE, 6L), tuple(ReadKind.CACHE_MISS, 2L), tuple(ReadKind.PAGE, 4L));
     assertThat(process.summarizeReads(2).requestCount()).isEqualTo(5);
     assertThat(process.summarizeReads(1).requestCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shared, slot, 1, 0, FAULTY_TARGET",
+    "shared, slot, 0, 0, OTHER_KEYS",
+    "shared, slot, 1, 1, FAULTY_NODE_KEYS",
+    "shared, read_replica, 1, 0, FAULTY_NODE_KEYS",
+    "shared, read_replica, 1, 1, FAULTY_TARGET",
+    "shared, forward, 1, 0, FAULTY_NODE_KEYS",
+    "shared, forward, 0, 0, FAULTY_TARGET",
+    "java, slot, 1, 0, FAULTY_NODE_KEYS"
+  })
+  void separatesPlainReadsThatWereSentToTheFaultyNode(
+      String client,
+      String routing,
+      int faultyShardIndex,
+      int faultyCopyIndex,
+      Condition expected) {
+    Scenario scenario =
+        ScenarioParser.parseScenario(
+            "{client: %s, stock_routing: %s, cluster: {read_replicas: 1}, traffic: [{kind: standard, reads_per_s: 1}]}"
+                .formatted(client, routing),
+            new Overrides());
+    Fault fault =
+        new Fault.OfNode(Fault.Kind.KILL, 0, 1, 2, faultyShardIndex, faultyCopyIndex, false);
+    List<FaultPeriod> periods = List.of(new FaultPeriod(fault, "kill"));
+    long nowNanos = System.nanoTime();
+    BitSet shards = new BitSet();
+    shards.set(1);
+    new RequestSample(0, 2, false, nowNanos, nowNanos, nowNanos, shards, 1, 0, 0, 0, 0)
+        .packSample(samples);
+    RequestStatistics statistics = new RequestStatistics(scenario, new Timeline(nowNanos), periods);
+
+    statistics.addSamples(samples);
+
+    assertThat(statistics.buildRows())
+        .extracting(row -> row.group().condition())
+        .containsOnly(expected);
   }
 
   private void addRead(int itemCount, int hitCount) {
