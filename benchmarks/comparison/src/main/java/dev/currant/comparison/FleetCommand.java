@@ -11,9 +11,9 @@ import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.workload.Dataset;
 import dev.currant.comparison.workload.Measurement;
+import dev.currant.comparison.workload.TcpTraffic;
 import dev.currant.comparison.workload.ThreadTimes;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,27 +111,23 @@ final class FleetCommand implements Callable<Integer> {
     generator.runMix(readsPerSecond, writesPerSecond, Duration.ofSeconds(warmUpSeconds));
     List<ThreadTimes> threadTimes = generator.processes().stream().map(ThreadTimes::new).toList();
     long startHitCount = fleet.getCacheHitCount();
-    long startBytes = readLoopbackBytes();
+    TcpTraffic startTraffic = TcpTraffic.readCounters(addresses.getLast());
     MixGenerator.Result result =
         generator.runMix(readsPerSecond, writesPerSecond, measurement.getDuration());
+    TcpTraffic traffic = TcpTraffic.readCounters(addresses.getLast()).subtractCounters(startTraffic);
     Measurement reads = result.reads();
     System.out.printf(
-        "%.3f cores, read p50 %.2f ms, p99 %.2f ms, %.0f%% hits, %.0f MB/s on loopback, %d errors%n  %s%n",
+        "%.3f cores, read p50 %.2f ms, p99 %.2f ms, %.0f%% hits, %d errors%n"
+ + "  %.0f items/s, %.1f MB/s and %.0f packets/s between the fleet and the node%n  %s%n",
         reads.cpuSeconds() / reads.seconds(),
         reads.getLatencyMillis(50),
         reads.getLatencyMillis(99),
         100.0 * (fleet.getCacheHitCount() - startHitCount) / reads.itemCount(),
-        (readLoopbackBytes() - startBytes) / 1e6 / reads.seconds(),
         reads.errorCount() + result.writes().errorCount(),
+ reads.itemCount() / reads.seconds(),
+ traffic.byteCount() / 1e6 / reads.seconds(),
+ traffic.packetCount() / reads.seconds(),
         ThreadTimes.formatThreadGroups(threadTimes, 3));
-  }
-
-  private static long readLoopbackBytes() throws IOException {
-    return Files.readAllLines(Path.of("/proc/net/dev")).stream()
-        .map(line -> line.strip().split("[: ]+", -1))
-        .filter(fields -> fields[0].equals("lo"))
-        .mapToLong(fields -> Long.parseLong(fields[1]))
-        .sum();
   }
 
   private StoreClient connectClient(String address, int nearCacheMb, Dataset dataset)
