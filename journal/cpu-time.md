@@ -111,3 +111,21 @@ Each node had scanned every row four times per pass: for each peer, and for each
 | RESP, write-heavy | 2.41, 2.36, 2.19 | 1.28, 1.34, 1.14 | 61.1, 58.4, 58.0 |
 
 Half is missed, and nearly all of the permitted latency is spent.
+
+## Why a sale takes a quarter more than in 0.2.0
+
+`./currant bench scenarios/sale.yaml --client java --shards 1 --keys 100000 --reads-per-s 30000 --writes-per-s 3000 --seed 1 --warm-up-s 20 --duration-s 45`, with all processes on 3 vCPUs of a busy AMD EPYC machine.
+That is too little for the sale's latency limit, which the runs missed, so only CPU time is compared. Cores are the sum over three nodes, from `/proc/PID/task/TID/schedstat` in windows of 10 s. Each figure is one run.
+
+| | Server cores | I/O threads before the sale | Replica threads before it | Replica threads in it | Read p50 in `a`, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 0.94, 1.08 | 0.21, 0.24 | 0.33, 0.36 | 0.62, 0.69 | 1.17, 1.29 |
+| 5deffec6 | 1.19, 1.31 | 0.34, 0.41 | 0.39, 0.41 | 0.80, 0.78 | 0.67, 0.65 |
+| 0.2.0, `poll_interval_ms=0` | 1.19 | 0.37 | 0.38 | 0.70 | 0.54 |
+| 5deffec6, `poll_interval_ms=0` | 1.44 | 0.44 | 0.44 | 0.84 | 0.57 |
+
+- **About half is the I/O threads, which [no longer pace their polls](poll-pacing.md#pacing-only-unbatched-traffic) at this rate.** Without pacing, those of 0.2.0 take as much. That change halves the median read, so it stays.
+- **The rest is mostly the replica threads, and has no single cause.** Of 1,072 samples in the sale, against 847, `Gate.publishSnapshot` had 100 instead of 60, decompressing the peers' streams 22 instead of 0, and `DueTimes.receiveRecord` 21 instead of 4.
+  Parity over a window had 42, where repeats had 59. None of these is over 4% of the thread, and each serves a promise or saves traffic.
+
+Nothing was changed. The last two rows still differ by a fifth, which is more than the replica threads explain; they are single runs, and two runs of one build differed by up to 15%.

@@ -83,5 +83,27 @@ Under a heavy load, a coordinator could put writes with one floor into a batch, 
 | Restart with those rows, s | 11.0, 9.8, 8.9 | 12.7, 10.3, 9.6 |
 
 Reads now come first, but a write is no cheaper and a shard takes no more of them. A step that raises the load still had a read p99 of up to 62 ms.
-**The import is 29% slower, for a reason that is not isolated.** The suspects are the cache's symbol encoder, which took 1.5 µs per row of such letters while a cache filled, LZ4, and the pacing.
+**The import is 29% slower.** The suspects were the cache's symbol encoder, LZ4, and the pacing.
 A start on six cores took 45 to 50 CPU-seconds: 15 to fill the cache, 10 for the JIT compiler, and about 10 for the warm-up's traffic.
+
+## Why the import is slower
+
+**Mostly because the cache compresses each row on the replica thread.** 3 million rows of `generate_rows` in `benchmarks/common.sh`, with `cache_size_mb=1024` and `warm_up=false`. The three nodes and the tool shared 3 vCPUs of a busy AMD EPYC machine. Three alternating runs; CPU-seconds are the sum over the nodes.
+
+| | Thousand rows/s | All threads, CPU-s | Replica threads | Table selection | JIT compilers |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 102, 106, 106 | 56, 53, 54 | 17, 16, 16 | Under 1 | 15, 14, 14 |
+| 5deffec6 | 66, 62, 76 | 96, 102, 83 | 41, 44, 36 | 6, 6, 5 | 20, 22, 18 |
+| The same with `cache_compression=false` | 88, 93, 104 | 66, 64, 57 | 21, 20, 18 | Under 1 | 17, 16, 15 |
+
+Compression is about four fifths of the added CPU time. In a profile, `SymbolEncoder` had 46% of the replica thread. The last fifth is spread over the replica threads, the row writers and the compilers, and was not divided further.
+
+I had taken the rows for incompressible. They are slices of one pool of 20,000 letters, so a table halves them, at 62 codes for each. JSON needs about 30.
+
+| Tried, with the encoder alone | Those letters, ns | English text | JSON |
+| --- | --- | --- | --- |
+| As it is | 1,626, 1,880, 1,840 | 2,173, 2,159, 1,930 | 1,065, 869, 883 |
+| A bucket holds the symbol's length and a tag of its hash, and all four prefixes are looked up without a branch | 1,707, 1,567, 1,657 | 1,701, 1,897, 1,596 | 961, 969, 1,015 |
+
+I had expected mispredicted branches to be most of the time. The variant gains a tenth on the letters and nothing on JSON, and doubles the buckets' memory, so it was dropped.
+**No cheap remedy was found.** Encoding a batch on another thread, while the log writes it, would free the replica thread but save no CPU time. It was not built: an encoding is valid only while its table's id is current, which a partition's lock guarantees today.
