@@ -89,6 +89,8 @@ class FailoverTest {
                     hedge.replyValue("remote", 1);
                     firstAttempt.replyValue("local", 1);
                   });
+      // The budget denies a second overdue read its hedge, but not a refused one.
+      local.takeCommand().replyError("BUSY overloaded");
       remote.takeCommand().replyValue("value", 1);
       stall.get();
 

@@ -114,19 +114,20 @@ final class FleetCommand implements Callable<Integer> {
     TcpTraffic startTraffic = TcpTraffic.readCounters(addresses.getLast());
     MixGenerator.Result result =
         generator.runMix(readsPerSecond, writesPerSecond, measurement.getDuration());
-    TcpTraffic traffic = TcpTraffic.readCounters(addresses.getLast()).subtractCounters(startTraffic);
+    TcpTraffic traffic =
+        TcpTraffic.readCounters(addresses.getLast()).subtractCounters(startTraffic);
     Measurement reads = result.reads();
     System.out.printf(
         "%.3f cores, read p50 %.2f ms, p99 %.2f ms, %.0f%% hits, %d errors%n"
- + "  %.0f items/s, %.1f MB/s and %.0f packets/s between the fleet and the node%n  %s%n",
+            + "  %.0f items/s, %.1f MB/s and %.0f packets/s between the fleet and the node%n  %s%n",
         reads.cpuSeconds() / reads.seconds(),
         reads.getLatencyMillis(50),
         reads.getLatencyMillis(99),
         100.0 * (fleet.getCacheHitCount() - startHitCount) / reads.itemCount(),
         reads.errorCount() + result.writes().errorCount(),
- reads.itemCount() / reads.seconds(),
- traffic.byteCount() / 1e6 / reads.seconds(),
- traffic.packetCount() / reads.seconds(),
+        reads.itemCount() / reads.seconds(),
+        traffic.byteCount() / 1e6 / reads.seconds(),
+        traffic.packetCount() / reads.seconds(),
         ThreadTimes.formatThreadGroups(threadTimes, 3));
   }
 

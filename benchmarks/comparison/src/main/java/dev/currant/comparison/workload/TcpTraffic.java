@@ -32,6 +32,10 @@ public record TcpTraffic(long byteCount, long packetCount) {
   }
 
   private static long sumFields(Pattern fields, String output) {
-    return fields.matcher(output).results().mapToLong(field -> Long.parseLong(field.group(1))).sum();
+    return fields
+        .matcher(output)
+        .results()
+        .mapToLong(field -> Long.parseLong(field.group(1)))
+        .sum();
   }
 }
