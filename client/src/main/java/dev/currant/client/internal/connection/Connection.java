@@ -84,6 +84,7 @@ public final class Connection {
   private boolean writeBlocked;
   private boolean established;
   private boolean moving;
+  private boolean isLastReadTruncated;
   private long probeQueuedNanos;
   private long keepAliveSentNanos;
 
@@ -128,6 +129,11 @@ public final class Connection {
   /** Returns whether the last probe reply reported a slot move of the shard. */
   public boolean isMoving() {
     return moving;
+  }
+
+  /** Returns whether this iteration may have left replies in the socket. */
+  public boolean hasUnreadInput() {
+    return isLastReadTruncated && loop.hasUnreadInput();
   }
 
   /** Returns the last error that a probe got, which says why the node does not serve. */
@@ -259,6 +265,14 @@ public final class Connection {
     return hasInput;
   }
 
+  /** Handles replies until the socket is empty. It sends no request, so their number is bounded. */
+  public void drainReplies() throws IOException {
+    boolean hasInput = true;
+    while (hasInput) {
+      hasInput = readSocket();
+    }
+  }
+
   private boolean readSocket() throws IOException {
     boolean hasInput = readChunk();
     while (channel.hasBufferedInput()) {
@@ -269,10 +283,11 @@ public final class Connection {
 
   private boolean readChunk() throws IOException {
     int byteCount = replies.readFrom(channel.stream::read);
+    isLastReadTruncated = byteCount >= MIN_TRUNCATED_READ_BYTES;
     if (byteCount == 0) {
       return false;
-    } else if (byteCount >= MIN_TRUNCATED_READ_BYTES) {
-      loop.skipNextPause();
+    } else if (isLastReadTruncated) {
+      loop.recordUnreadInput();
     }
     long nowNanos = clock.getNanos();
     for (RespReader reader = replies.pollReply(); reader != null; reader = replies.pollReply()) {

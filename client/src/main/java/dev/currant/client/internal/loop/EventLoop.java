@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The task of an I/O thread, which owns some shards with their connections and timers. Each
- * iteration reads replies, takes all submitted requests, and makes one write system call per
+ * iteration reads replies, starts submitted requests, and makes one write system call per
  * connection. Other threads may call only {@link #addShard}, {@link #submitRequest}, {@link
  * #isStopping} and {@link #requestStop}.
  */
@@ -47,6 +47,7 @@ public final class EventLoop implements IoThread.Task {
   private final Queue<Shard> addedShards = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Sender> sendersToFlush = new ArrayDeque<>();
   private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
+  private final StartQueue startQueue = new StartQueue(this::completeRequest);
   private final UsageCounter usage;
   private final RequestListeners listeners;
 
@@ -61,7 +62,7 @@ public final class EventLoop implements IoThread.Task {
   private long plannedStartNanos;
   private long stallEndNanos;
   private boolean hasSent;
-  private boolean skipsPause;
+  private boolean hasUnreadInput;
 
   /** A selector waits whole milliseconds, so the first submission from this time on wakes it. */
   private volatile long nextTimerNanos;
@@ -135,9 +136,14 @@ public final class EventLoop implements IoThread.Task {
     return requestRate.isReached();
   }
 
-  /** Lets the next poll follow at once, because a socket may have more input. */
-  public void skipNextPause() {
-    skipsPause = true;
+  /** Records that a socket may have more input, which is read at once and before new requests. */
+  public void recordUnreadInput() {
+    hasUnreadInput = true;
+  }
+
+  /** Returns whether this iteration's poll may have left input in a socket. */
+  public boolean hasUnreadInput() {
+    return hasUnreadInput;
   }
 
   public void recordSocketEvent() {
@@ -184,7 +190,7 @@ public final class EventLoop implements IoThread.Task {
   @Override
   public long getNextIterationNanos() {
     plannedStartNanos = computeNextIterationNanos();
-    skipsPause = false;
+    hasUnreadInput = false;
     return plannedStartNanos;
   }
 
@@ -194,8 +200,11 @@ public final class EventLoop implements IoThread.Task {
   }
 
   private long computeNextIterationNanos() {
+    if (!startQueue.isEmpty()) {
+      return iterationStartNanos;
+    }
     if (isPacing()) {
-      return iterationStartNanos + (skipsPause ? 0 : intervalNanos);
+      return iterationStartNanos + (hasUnreadInput ? 0 : intervalNanos);
     }
     nextTimerNanos = timers.getNextExpiryNanos();
     return newestSubmission.get() == null && addedShards.isEmpty()
@@ -227,20 +236,20 @@ public final class EventLoop implements IoThread.Task {
   public void handleStop() {
     stopping = true;
     shards.forEach(Shard::closeShard);
+    while (!startQueue.isEmpty()) {
+      Request request = startQueue.removeRequest();
+      completeCall(request, createClosedError(request));
+    }
     failSubmissions();
   }
 
   private void startSubmissions(long nowNanos) {
-    Request request = takeSubmissions();
+    startQueue.addRequests(takeSubmissions());
     for (Shard shard = addedShards.poll(); shard != null; shard = addedShards.poll()) {
       shards.add(shard);
       shard.startConnections();
     }
-    while (request != null) {
-      Request next = request.nextRequest;
-      request.owner.startRequest(request, nowNanos);
-      request = next;
-    }
+    startQueue.startRequests(hasUnreadInput, nowNanos);
   }
 
   /** Thread-safe, because a caller that races with the stop fails its own submission. */

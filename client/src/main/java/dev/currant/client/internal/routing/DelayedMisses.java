@@ -22,7 +22,7 @@ final class DelayedMisses {
   /** A miss waits at most this many times as long as it has queued. */
   private static final int WAIT_TO_QUEUED_RATIO = 2;
 
-  /** Nor does it wait beyond this fraction of its deadline. */
+  /** Nor does it wait beyond this fraction of the time to its deadline. */
   private static final int DEADLINE_TO_WAIT_RATIO = 4;
 
   private final SharedMisses.Listener listener;
@@ -34,6 +34,10 @@ final class DelayedMisses {
 
   private long leadingStartNanos;
   private long waitEndNanos;
+
+  /** A read that began before this time need not wait, since a later leading read has finished. */
+  private long coveredNanos = Long.MIN_VALUE;
+
   private List<Request> waitingReads = new ArrayList<>();
 
   DelayedMisses(SharedMisses.Listener listener, EventLoop loop, CacheReader cache) {
@@ -42,8 +46,13 @@ final class DelayedMisses {
     this.cache = cache;
   }
 
-  /** Returns whether {@code read} waits for an earlier request, or else for its own timer. */
+  /** Returns whether {@code read} is answered or routed here, at once or after a wait. */
   boolean tryDelayRead(Request read, long nowNanos) {
+    if (read.getStartNanos() < coveredNanos) {
+      countMiss(read);
+      retryRead(read, loop.clock.getNanos(), loop.clock.getWallMillis());
+      return true;
+    }
     long queuedNanos = nowNanos - read.getStartNanos();
     if (leadingRead == null) {
       if (queuedNanos >= MIN_QUEUED_NANOS) {
@@ -57,11 +66,8 @@ final class DelayedMisses {
       return false;
     }
     waitingReads.add(read);
-    if (read instanceof ReadRequest) {
-      // The misses of a batch are counted by its caller.
-      cache.countMiss();
-    }
-    long limitNanos = read.getStartNanos() + read.getTimeoutNanos() / DEADLINE_TO_WAIT_RATIO;
+    countMiss(read);
+    long limitNanos = nowNanos + (read.deadlineNanos - nowNanos) / DEADLINE_TO_WAIT_RATIO;
     loop.timers.advanceTimer(read, Math.min(limitNanos, waitEndNanos));
     return true;
   }
@@ -73,21 +79,32 @@ final class DelayedMisses {
     }
     List<Request> reads = waitingReads;
     leadingRead = null;
+    coveredNanos = leadingStartNanos;
     waitingReads = new ArrayList<>();
     long nowNanos = loop.clock.getNanos();
     long wallMillis = loop.clock.getWallMillis();
     for (Request read : reads) {
-      if (read.finished || read.attemptMask != 0 || read.replyingBit != 0) {
-        continue;
+      if (!read.finished && read.attemptMask == 0 && read.replyingBit == 0) {
+        retryRead(read, nowNanos, wallMillis);
       }
-      long startNanos = read.getStartNanos();
-      long startWallMillis = wallMillis - (nowNanos - startNanos) / NANOS_PER_MILLI;
-      if (read.takeCachedResults(
-          key -> cache.retryMiss(key, read.session, startNanos, startWallMillis))) {
-        listener.finishRequest(read, null);
-      } else {
-        listener.routeRequest(read, nowNanos);
-      }
+    }
+  }
+
+  /** The misses of a batch are counted by its caller. */
+  private void countMiss(Request read) {
+    if (read instanceof ReadRequest) {
+      cache.countMiss();
+    }
+  }
+
+  private void retryRead(Request read, long nowNanos, long wallMillis) {
+    long startNanos = read.getStartNanos();
+    long startWallMillis = wallMillis - (nowNanos - startNanos) / NANOS_PER_MILLI;
+    if (read.takeCachedResults(
+        key -> cache.retryMiss(key, read.session, startNanos, startWallMillis))) {
+      listener.finishRequest(read, null);
+    } else {
+      listener.routeRequest(read, nowNanos);
     }
   }
 }

@@ -163,6 +163,10 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     return connection != null && connection.isMoving();
   }
 
+  boolean hasUnreadInput() {
+    return connection != null && connection.hasUnreadInput();
+  }
+
   int getInFlightCount() {
     return connection == null ? 0 : connection.inFlight.getSize();
   }
@@ -266,7 +270,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   /** Handles the replies that have arrived, if a read is unanswered or the node is suspected. */
   void readArrivedReplies() {
     if (connection != null && (connection.inFlight.hasReads() || getSuspectedNanos() != NEVER)) {
-      runOperation(Connection::readReplies);
+      runOperation(Connection::drainReplies);
     }
   }
 

@@ -402,11 +402,26 @@ public final class ShardDispatcher
       finishRequest(request, CurrantException.createForCode(ErrorCode.UNAVAILABLE, detail));
       return;
     }
+    if (request.isRead() && mayHaveUnreadReply(request)) {
+      // A hedge would add a reply to this thread's backlog. The delay grows to bound the retries.
+      long delayNanos = Math.max(NANOS_PER_MILLI, (nowNanos - request.getStartNanos()) / 2);
+      loop.timers.scheduleTimer(request, Math.min(request.deadlineNanos, nowNanos + delayNanos));
+      return;
+    }
     router.startDueHedges(request, nowNanos);
     if (!router.hasHealthyAttempt(request)) {
       request.refusedMask = 0;
     }
     routeRequest(request, nowNanos);
+  }
+
+  private boolean mayHaveUnreadReply(Request read) {
+    for (Node node : selector.getTargets()) {
+      if ((read.attemptMask & node.attemptBit) != 0 && node.hasUnreadInput()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -111,6 +111,11 @@ public final class ClientMachine implements Platform, ClientClock {
     }
   }
 
+  /** Limits the rate at which the existing threads handle replies. */
+  void setNanosPerReadByte(long nanosPerReadByte) {
+    threads.forEach(thread -> thread.nanosPerReadByte = nanosPerReadByte);
+  }
+
   public ClientSettings drawSettings(double nearCacheProbability) {
     List<InetSocketAddress> seeds =
         Stream.generate(() -> cluster.drawMachine().getAddress()).limit(3).toList();

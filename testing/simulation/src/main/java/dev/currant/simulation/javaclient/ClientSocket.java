@@ -24,6 +24,7 @@ final class ClientSocket implements dev.currant.client.internal.platform.TcpSock
   private boolean awaitsOutput = true;
   private boolean reset;
   private boolean open = true;
+  private long readByteCount;
 
   ClientSocket(
       SimulationContext context,
@@ -55,7 +56,16 @@ final class ClientSocket implements dev.currant.client.internal.platform.TcpSock
   @Override
   public int read(ByteBuffer target) throws IOException {
     beginCall();
-    return context.getNowNanos() < inputStallEndNanos ? 0 : socket.read(target);
+    int byteCount = context.getNowNanos() < inputStallEndNanos ? 0 : socket.read(target);
+    readByteCount += Math.max(0, byteCount);
+    return byteCount;
+  }
+
+  /** Returns the number of bytes read since the previous call. */
+  long takeReadByteCount() {
+    long byteCount = readByteCount;
+    readByteCount = 0;
+    return byteCount;
   }
 
   @Override

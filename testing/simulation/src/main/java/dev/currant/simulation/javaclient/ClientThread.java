@@ -28,6 +28,9 @@ final class ClientThread implements IoThread {
   /** Null before the start and after the stop. */
   private @Nullable Task task;
 
+  /** The CPU time per byte of replies, which delays the next iteration. */
+  long nanosPerReadByte;
+
   private boolean pacing;
   private long timerNanos = Long.MAX_VALUE;
 
@@ -98,6 +101,10 @@ final class ClientThread implements IoThread {
       task = null;
       current.handleStop();
       return;
+    }
+    if (nanosPerReadByte > 0) {
+      long byteCount = sockets.stream().mapToLong(ClientSocket::takeReadByteCount).sum();
+      thread.pauseUntil(context.getNowNanos() + byteCount * nanosPerReadByte);
     }
     pacing = current.isPacing();
     long delayNanos = Math.max(0, current.getNextIterationNanos() - clock.getNanos());
