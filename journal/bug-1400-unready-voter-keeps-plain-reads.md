@@ -1,4 +1,4 @@
-# Bug 1400: a voter that is not ready keeps its plain reads (fixed)
+# Bug 1400: a voter that is not ready keeps its plain reads (fixed on virtual time)
 
 **Found by** two runs on [separate machines](scale-one-shard.md). A stock client keeps its node until it reloads the slot map, whatever that node's `PING` says.
 
@@ -27,3 +27,9 @@
 | Forwarding with the aged token | Under 10 ms |
 
 Forwarding only the cache misses of a cold voter was rejected: each local hit would raise the token again.
+
+## Not shown on real processes
+Six nodes on six cores of a busy machine, with 20,000 plain reads/s and 6,000 writes/s; one run before the change and one after. After a freeze of 8 s, **the backlog of the shared connection still ended only when the gap closed**: 2.8 s after the waking, against 1.7 s before, with a shorter catch-up.
+At 2,000 plain reads/s it ended after 0.5 s, and that catch-up was about as short. Either forwarding on cold code drains 50,000 items no faster, or these reads are not forwarded. That was not traced.
+
+The forwarding from a cold cache has no test, since the simulated storage never fills a cache, and no run.

@@ -36,3 +36,5 @@ Without stalls nothing changes: 152 and 155 ms.
 ## What remains
 The first stall in 5 to 10 s, and the part of a stall beyond about 300 ms, still delay reads. With the first stall included, the run above has p99 53 ms, and 114 for the hot key.
 The test is `SlowNodeTest.knownIssueFirstFlushStallBesideADeadVoterDelaysPlainReads`.
+
+On six processes that share one disk and six busy cores, plain reads in `b` and `c` had p99 91 and 97 ms during the faults, against 268 and 281 before. That is one run each, and their stalls differed.
