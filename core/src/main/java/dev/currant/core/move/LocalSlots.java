@@ -193,8 +193,11 @@ public final class LocalSlots implements SlotAccess {
     return knownVersion;
   }
 
+  /** Does nothing after the release, which drops the rows that still waited for the log. */
   public void recordFinalRows(MoveState state) {
-    finalAttemptsByEpoch.put(state.getEpoch(), state.attempt());
+    if (getCommittedEpoch(state.move().slots().nextSetBit(0)) < state.getEpoch()) {
+      finalAttemptsByEpoch.put(state.getEpoch(), state.attempt());
+    }
   }
 
   public void recordOpening(int epoch) {

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
-import dev.currant.server.config.TopologyFile;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.scenario.ServerScenario;
-import dev.currant.simulation.server.ServerMachine;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +35,7 @@ final class HandoffKeyCountTest {
     slots.set(keys.getSlot(keyIndex));
     replicas.moves.add(new ScheduledMove(3 * SECOND, new SlotMove(1, 0, 1, slots)));
     try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
-      servers.cluster.setTopologyListener(() -> publishTopology(servers));
+      servers.cluster.setTopologyListener(servers::publishTopology);
       servers.runUntilMillis(nowMillis);
       RespConnection source = servers.connectTo(0, 0);
       RespConnection destination = servers.connectTo(1, 2);
@@ -56,14 +54,6 @@ final class HandoffKeyCountTest {
           .startsWith("1+0")
           .contains("0+1")
           .doesNotContain("0+0");
-    }
-  }
-
-  private static void publishTopology(ScriptedServers servers) {
-    String text = TopologyFile.formatTopology(servers.cluster.getTopology());
-    for (ServerMachine node : servers.cluster.listMachines()) {
-      RespConnection connection = servers.connectTo(node.getShardIndex(), node.getNodeIndex());
-      var _ = servers.sendCommand(connection, "MERGETOPOLOGY", text);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.config.TopologyFile;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.EventQueue;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -56,6 +57,15 @@ final class ScriptedServers implements AutoCloseable {
     connection.addCommand(List.of(arguments), /* tagged= */ false, reply::complete);
     connection.flushCommands();
     return reply;
+  }
+
+  /** Sends the cluster's current topology to every node, as a reshard does. */
+  void publishTopology() {
+    String text = TopologyFile.formatTopology(cluster.getTopology());
+    for (ServerMachine node : cluster.listMachines()) {
+      var _ =
+          sendCommand(connectTo(node.getShardIndex(), node.getNodeIndex()), "MERGETOPOLOGY", text);
+    }
   }
 
   void runUntilMillis(long timeMillis) {
