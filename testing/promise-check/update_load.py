@@ -26,6 +26,8 @@ from workload import Signals, repeat_action
 
 KEY_COUNT = 4
 CLIENT_COUNT = 6
+# Each extends a deadline by PEXPIREAT about once in 10 s, and a scenario needs 100 of those.
+EXPIRY_CLIENT_COUNT = 18
 CLIENT_INTERVAL_S = 0.05
 PIPELINE_LENGTHS = [1, 1, 4]
 REPLY_TIMEOUT_S = 5
@@ -47,12 +49,10 @@ class UpdateLoad:
         self._idle_connections: dict[str, list[Connection]] = {node.node_id: [] for node in nodes}
 
     async def run_clients(self) -> None:
-        actions = [self._use_counter, self._use_register, self._read_key, self._use_expiring_key]
+        actions = [self._use_counter, self._use_register, self._read_key] * CLIENT_COUNT
+        actions += [self._use_expiring_key] * EXPIRY_CLIENT_COUNT
         await asyncio.gather(
-            *(
-                repeat_action(self._signals, CLIENT_INTERVAL_S, action)
-                for action in actions * CLIENT_COUNT
-            )
+            *(repeat_action(self._signals, CLIENT_INTERVAL_S, action) for action in actions)
         )
         for read in build_reads():
             for _ in range(FINAL_READ_ATTEMPT_COUNT):
