@@ -8,6 +8,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The directory layout](layout.md)
 - [Sending bench's scenarios as stock clients do](bench-stock-clients.md)
 - [Running the tests side by side](parallel-tests.md)
+- [What a seed costs](seed-cost.md)
 - [Rolling upgrades behind one feature level](feature-level.md)
 - [Fewer peer packets](peer-packets.md)
 - [A peer that wakes from a freeze](waking-peers.md)

@@ -37,4 +37,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Less inlining shortens the JIT compiler's work: journal/seed-cost.md. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
