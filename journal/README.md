@@ -44,6 +44,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Containers](containers.md)
 - [A region that only reads](reading-regions.md)
 - [The near cache](near-cache.md)
+- [A fleet of a thousand clients](client-fleet.md)
 - [Ordering rules as structure and assertions](ordering-invariants.md)
 - [The fault simulation, and the bugs that it found](fault-simulation.md)
 - [The real server in the simulation](server-simulation.md)
