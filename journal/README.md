@@ -28,6 +28,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Hedges that could not win against a starved voter](bug-1230-slow-failover-from-a-starved-voter.md)
 - [Plain reads at a voter that is not ready](bug-1400-unready-voter-keeps-plain-reads.md)
 - [An import's version bound takes another shard's clock](bug-1460-bound-takes-another-shards-clock.md)
+- [A Java client that falls behind collapses](bug-1480-client-collapse.md)
 - [A late vote beside a silent voter](bug-1401-late-vote-delays-plain-reads.md)
 - [The Java client on an injected platform](client-platform.md)
 - [The real Java client in the simulation](client-simulation.md)
