@@ -2,6 +2,7 @@
 
 The reader also misses an acknowledged delete. --control restarts the shard on its disk.
 """
+import pathlib
 import shutil
 
 from harness import ErrorReply
@@ -21,18 +22,23 @@ def apply_changes(deployment, cursor, rows):
 
 
 def run_trial(base_port, directory, is_control):
-    with Deployment(base_port, directory, region_count=1, settings=["warm_up=false", "drain_delay_ms=0"], options=["--no-tls"]) as deployment:
+    with Deployment(base_port, directory, region_count=2, settings=["warm_up=false", "drain_delay_ms=0"], options=["--no-tls"]) as deployment:
         deployment.start_nodes()
         rows = {}
         cursor = apply_changes(deployment, "NOW", rows)
         deployment.write_rows("east-0", {"kept": "value", "deleted": "value"})
         cursor = apply_changes(deployment, cursor, rows)
         assert len(rows) == 2 and deployment.send_command("east-0", "DEL", "deleted") == 1
-        deployment.stop_nodes(["east-0"])
+        node_ids = deployment.list_node_ids(0)
+        deployment.stop_nodes(node_ids)
         if is_control:
-            deployment.start_nodes(["east-0"])
+            deployment.start_nodes(node_ids)
         else:
-            shutil.rmtree(deployment.get_data_directory("east-0"))
+            for node_id in node_ids:
+                shutil.rmtree(deployment.get_data_directory(node_id))
+            # Bug 1324: on reinstalled hosts, no marker shows that a disk was lost.
+            for marker_file in pathlib.Path(deployment.directory, "markers").iterdir():
+                marker_file.unlink()
             deployment.start_erased_shard(0)
         cursor = apply_changes(deployment, cursor, rows)
         if isinstance(cursor, ErrorReply):

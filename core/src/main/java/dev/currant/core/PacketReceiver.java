@@ -78,6 +78,9 @@ final class PacketReceiver {
       if (verdict == Verdict.STOP_REPLICA) {
         stopAction.run();
       }
+      if (verdict == Verdict.DROP) {
+        recordWallClock(peer, sections, nowNanos);
+      }
       if (verdict != Verdict.ACCEPT || parts.purgeGossip.mayHoldLostEntries(peer, header)) {
         return;
       }
@@ -88,6 +91,15 @@ final class PacketReceiver {
       applyHeader(peer, nowNanos);
       for (PacketSection section : sections) {
         applySection(peer, section, nowNanos);
+      }
+    }
+  }
+
+  private void recordWallClock(Peer peer, List<PacketSection> sections, long nowNanos) {
+    for (PacketSection section : sections) {
+      if (section instanceof PeerStatus status) {
+        parts.generations.recordWallClock(
+            peer, header.sendNanos + status.wallOffsetNanos(), nowNanos);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.currant.core.spi.LossProposal;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PacketHeader;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class GenerationFilter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GenerationFilter.class);
   private static final long MAX_REPORT_AGE_NANOS = 500 * Times.MILLISECOND;
+  private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
   private final LocalReplica local;
   private final GroupCommit commit;
@@ -46,10 +48,15 @@ public final class GenerationFilter {
   /** By voter index: from that voter's last packet. */
   private final @Nullable Report[] reports;
 
+  /** By voter index: at most that voter's wall time minus the local monotonic time. */
+  private final long[] wallOffsetsNanos;
+
   public GenerationFilter(LocalReplica local, GroupCommit commit) {
     this.local = local;
     this.commit = commit;
     this.reports = new Report[local.config.replicaCount()];
+    this.wallOffsetsNanos = new long[local.config.replicaCount()];
+    Arrays.fill(wallOffsetsNanos, UNKNOWN_OFFSET);
   }
 
   /** Call this for a packet between current incarnations, before anything in it counts. */
@@ -84,6 +91,13 @@ public final class GenerationFilter {
         : Verdict.DROP;
   }
 
+  /** Call this for a dropped packet, since the {@code WallClockQuorum} learns nothing from it. */
+  public void recordWallClock(Peer sender, long sendWallNanos, long arrivalNanos) {
+    if (!sender.isReadReplica()) {
+      wallOffsetsNanos[sender.index] = sendWallNanos - arrivalNanos;
+    }
+  }
+
   /** See {@code Replica.createShard}. */
   public ShardCreation createShard(boolean wasErased) {
     if (isShardDataReachable()) {
@@ -95,6 +109,9 @@ public final class GenerationFilter {
     if (!local.purgeBound.getState().equals(PurgeState.NONE)) {
       local.environment.rowStore().discardDisk(PurgeState.NONE);
       return ShardCreation.RESTARTING;
+    }
+    if (wasErased && !tryStepToWallClocks()) {
+      return ShardCreation.VOTER_MISSING;
     }
     long highestIdentity = Generation.NO_IDENTITY;
     for (Report report : reports) {
@@ -108,6 +125,20 @@ public final class GenerationFilter {
     adoptState(wasErased ? state.addTotalLoss(local.clock.readClock()) : state);
     local.markShardCreated();
     return ShardCreation.CREATED;
+  }
+
+  /**
+   * The clock of an empty disk starts in 2020, but an erasure must follow the erased shard's
+   * clocks. So it steps to the latest time that a majority of the wall clocks have reached.
+   *
+   * @return false if a voter has not reported its wall clock yet
+   */
+  private boolean tryStepToWallClocks() {
+    long[] offsetsNanos = wallOffsetsNanos.clone();
+    offsetsNanos[local.config.replicaIndex()] = local.clock.getWallOffsetNanos();
+    Arrays.sort(offsetsNanos);
+    local.clock.raiseShardOffset(offsetsNanos[(offsetsNanos.length - 1) / 2]);
+    return offsetsNanos[0] != UNKNOWN_OFFSET;
   }
 
   /** Returns whether this member, or a voter that it has just heard, has the shard's data. */

@@ -235,6 +235,43 @@ class GenerationTest {
     assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
   }
 
+  /** Bugs 724 and 1324. A changes cursor has expired if its clock is below the erasure's. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "3600, 0, 0", "-3600, 0, 0", "0, 3600, -3600"})
+  void erasureSeparatesEarlierCursorsFromLaterOnes(
+      int firstStepSeconds, int secondStepSeconds, int thirdStepSeconds) {
+    long cursorClock = eraseShard(firstStepSeconds, secondStepSeconds, thirdStepSeconds);
+
+    assertThat(shard.getReplica(0).getGeneration().getErasureClock())
+        .isBetween(cursorClock + 1, shard.getReplica(0).getShardClock())
+        .isLessThan(cursorClock + 10 * SECOND);
+  }
+
+  /** An expected failure: see journal/bug-724-cursor-outlives-erased-shard.md. */
+  @Test
+  void knownIssueErasureUnderLaggingWallClocksKeepsAnEarlierCursor() {
+    long cursorClock = eraseShard(/* stepSeconds...= */ -60, -60, 0);
+
+    assertThat(shard.getReplica(0).getGeneration().getErasureClock())
+        .isBetween(cursorClock - 60 * SECOND, cursorClock);
+  }
+
+  /** Returns the shard's last clock. Each voter's wall clock steps while it is down. */
+  private long eraseShard(int... stepSeconds) {
+    startShard(3, 2);
+    long lastClock = shard.getReplica(0).getShardClock();
+    shard.killNode(3, 60_000);
+    listVoters().forEach(index -> shard.killNode(index, 3000));
+    listVoters()
+        .forEach(
+            index -> shard.getNode(index).getClock().stepWallClock(stepSeconds[index] * SECOND));
+    shard.runFor(3000);
+    eraseVoters();
+    createShard();
+    shard.runUntil(() -> shard.getNode(0).isServing());
+    return lastClock;
+  }
+
   private void startShard(int voterCount, int writeQuorum) {
     scenario = new Scenario(1, voterCount, writeQuorum);
     scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());
