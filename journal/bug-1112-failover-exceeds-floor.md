@@ -57,3 +57,4 @@ The likely reason is that a thread that lags sees too few of its peers' writes, 
 
 ## Test
 `StallingVoterWriteTest` has the first three rows of the reproduction, of which two failed before the fix, and the overload at 10 packets per millisecond. There, 87 of 6,000 reads at all three voters wait, both before and after the fix, and 2,000 if the higher floor always applies. The test allows 5%.
+Its expected failure shows what stays. With 30 packets per millisecond and no stalls, the shard accepted all of 45,000 writes/s. With stalls at all three voters, it refused 10% of 30,000.

@@ -13,7 +13,7 @@ The next model tester killed a voter, which left no majority. With c0's clock 30
 
 **Fix.** Those rules corrected nothing while the node was not serving or heard no voter, and without a majority a wrong clock could hide a delay of over 10 minutes.
 `VoterWallClocks` now computes an age by each clock, and discards the impossible ones individually: see [bug 380](bug-380-lagging-majority-admits-late-write.md). It works in every state of the replica,
-and keeps a silent voter's last reading against the [interval clock](interval-clock.md). A node whose replica has heard no voter since it opened still has only its own wall clock.
+and keeps a silent voter's last reading against the [interval clock](interval-clock.md). A node whose replica has heard no voter since it opened still has only its own wall clock; `WriteAgeTest` has that as an expected failure.
 
 **Tests.** `WriteAgeTest`, and the cases `local` and `dead_voter_*` of `late_write_beside_lagging_wall_clock.py`. Its case `isolated` fails at e6180f52.
 

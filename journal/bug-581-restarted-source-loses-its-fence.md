@@ -8,6 +8,7 @@
 
 **Fix.** An unfinished move in the control rows counts too.
 
-**Limit,** from reading. A voter whose topology and control rows both lack the move at that moment is still not fenced. A real node exchanges its topology with its peers as it starts.
+**Limit,** shown by an expected failure in `SourceLossTest`. A voter whose topology and control rows both lack the move at that moment is still not fenced. A real node exchanges its topology with its peers as it starts.
+In the test, the source takes writes while the destination answers reads, and the move had not ended 13 s later. A fence that begins once the move is known would come too late for the writes until then.
 
 **Test.** `SourceLossTest.newerCopiesDoNotCountForALostCommit`.

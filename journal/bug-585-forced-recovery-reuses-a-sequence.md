@@ -8,7 +8,8 @@
 
 **Fix.** If a forced recovery's record has the later cutoff clock but not the higher sequence, the merge gives it the next sequence. b is then rebuilt.
 
-**Limit,** from reading. The two sides share no voter with a disk, so only their clocks order the records. If the later recovery has the earlier clock, the voters still differ until anti-entropy repairs them.
+**Limit,** shown by an expected failure in `ExcludedSurvivorTest`. The two sides share no voter with a disk, so only their clocks order the records. If the later recovery has the earlier clock, the voters still differ until anti-entropy repairs them.
+With a lead of 60 s, the returning voter lacked a write that the other two had acknowledged after the later recovery. A restart also advances a clock by up to 1 s, so the voters differed without any wrong wall clock when the later recovery's voter started at the instant at which the other was cut off.
 
 **Rejected.** Sequences that count seconds, as after the loss of W disks. A gap in the sequence tells a voter that it has missed a record, so every excluded voter would be rebuilt.
 

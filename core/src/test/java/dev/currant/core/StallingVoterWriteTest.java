@@ -61,6 +61,22 @@ class StallingVoterWriteTest implements RequestCallback<Long> {
     assertThat(failureCounts).isEmpty();
   }
 
+  @Test
+  void thirtyThousandWritesPerSecondSucceedWithoutStalls() {
+    runDoubledWrites();
+
+    assertThat(failureCounts).isEmpty();
+  }
+
+  /** An expected failure: the pacer cannot tell a stall from an overload. */
+  @Test
+  void knownIssueStallsLimitTheShardToItsFloor() {
+    runDoubledWrites(/* stallingIndexes...= */ 0, 1, 2);
+
+    assertThat(failureCounts).containsOnlyKeys(ErrorCode.BUSY);
+    assertThat(failureCounts.get(ErrorCode.BUSY)).isGreaterThan(sentCount / 50);
+  }
+
   /** Three coordinators at the minimum rate fit the replicas, but not at its failover value. */
   @Test
   void overloadOfAllCoordinatorsMakesFewReadsWait() {
@@ -99,6 +115,20 @@ class StallingVoterWriteTest implements RequestCallback<Long> {
       shard.hosts.get(hostIndex).threadStalled = false;
     }
     shard.runUntil(() -> inFlightCount == 0);
+  }
+
+  /** Every voter coordinates twice its share, on a thread with three times the usual capacity. */
+  private void runDoubledWrites(int... stallingIndexes) {
+    shard.maxPacketsPerStep *= 3;
+    for (int millis = 0; millis < DURATION_MILLIS; millis++) {
+      for (int hostIndex : stallingIndexes) {
+        toggleStallIfDue(hostIndex, millis);
+      }
+      for (int hostIndex = 0; hostIndex < shard.hosts.size(); hostIndex++) {
+        submitWrites(hostIndex, 2 * WRITES_PER_MILLI);
+      }
+      shard.runStep();
+    }
   }
 
   private void toggleStallIfDue(int hostIndex, int millis) {

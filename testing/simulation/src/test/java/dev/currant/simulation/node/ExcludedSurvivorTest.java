@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExcludedSurvivorTest {
   private static final int OLD_KEY = 0;
   private static final int LOST_KEY = 1;
+  private static final int NEW_KEY = 2;
   private static final byte[] VALUE = {1};
 
   private Scenario scenario;
@@ -296,6 +297,47 @@ class ExcludedSurvivorTest {
     reconnectNode(1);
 
     assertOnlyOldRowRemains();
+  }
+
+  @Test
+  void laterOfTwoSeparateRecoveriesWins() {
+    recoverSeparately(/* leadSeconds= */ 0);
+
+    assertOnlyOldRowRemains();
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(4);
+  }
+
+  /** An expected failure: see journal/bug-585-forced-recovery-reuses-a-sequence.md. */
+  @Test
+  void knownIssueVotersDifferIfTheEarlierOfTwoSeparateRecoveriesHadLeadingClocks() {
+    recoverSeparately(/* leadSeconds= */ 60);
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).contains(0).doesNotContain(1);
+  }
+
+  /**
+   * Forced recoveries exclude voter 2 while the others' clocks lead, and a later one excludes voter
+   * 1. {@link #LOST_KEY} is written between them, and {@link #NEW_KEY} afterwards.
+   */
+  private void recoverSeparately(int leadSeconds) {
+    startShard(3);
+    IntStream.of(2, readReplicaIndex).forEach(this::disconnectNode);
+    for (int index : List.of(0, 1)) {
+      shard.getNode(index).getClock().stepWallClock(leadSeconds * SECOND);
+      shard.killNode(index, 0);
+    }
+    shard.runFor(100);
+    excludeVoters(2);
+    // Reverts the second of voter 2's two disconnections.
+    reconnectNode(2);
+    disconnectNode(1);
+    shard.getNode(0).getClock().stepWallClock(-leadSeconds * SECOND);
+    shard.runFor(2000);
+    eraseDisk(0);
+    reconnectNode(2);
+    forceRecovery();
+    shard.writeKey(NEW_KEY, VALUE);
+    IntStream.of(1, readReplicaIndex).forEach(this::reconnectNode);
   }
 
   private void startShard(int voterCount) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
@@ -163,6 +164,53 @@ class SourceLossTest {
     source.runFor(2000);
 
     assertMoveHasEnded();
+  }
+
+  @Test
+  void sourceThatKnowsTheMoveAtItsRecoveryEndsIt() {
+    recoverAfterTheCommit(/* knowsMove= */ true);
+
+    assertMoveHasEnded();
+  }
+
+  /** An expected failure: see journal/bug-581-restarted-source-loses-its-fence.md. */
+  @Test
+  void knownIssueSourceThatLearnsOfTheMoveAfterItsRecoveryKeepsWriting() {
+    recoverAfterTheCommit(/* knowsMove= */ false);
+
+    assertThat(source.getReplica(0).getSlotAccess().canWrite(0)).isTrue();
+    assertThat(getDestinationReplica(0).getSlotAccess().canRead(0)).isTrue();
+  }
+
+  private void recoverAfterTheCommit(boolean knowsMove) {
+    SlotMove move = scenario.moves.getFirst().move();
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    runUntilPhase(MovePhase.PROPOSED);
+    source.runUntil(() -> getDestinationReplica(0).getSlotAccess().canRead(0));
+    source.killNode(2, 60_000);
+    source.restartWithDisk(0, new Disk(scenario.keyCount));
+    source.runFor(3000);
+    setSourceTopology(knowsMove ? move : null);
+    setSurvivorCutCount(0);
+    source.runFor(2000);
+    source.getReplica(0).forceRecovery();
+    source.runUntil(source.getNode(0)::isServing);
+    source.runFor(1000);
+    if (!knowsMove) {
+      setSourceTopology(move);
+    }
+    source.runFor(5000);
+  }
+
+  private void setSourceTopology(SlotMove activeMove) {
+    CompletedMoves noMoves = new CompletedMoves(_ -> true, _ -> 0);
+    for (int index : List.of(0, 1)) {
+      source
+          .getProcess(index)
+          .getReplicaThread()
+          .execute(() -> source.getReplica(index).setActiveMove(activeMove, noMoves));
+    }
   }
 
   static IntStream listScheduleSeeds() {

@@ -62,6 +62,18 @@ class WriteAgeTest {
     assertTrueAge(FAR_NODE, /* delaySeconds= */ 3, /* connectionAgeSeconds= */ 0);
   }
 
+  /** An expected failure: see journal/bug-381-lagging-wall-clock-admits-late-write.md. */
+  @Test
+  void knownIssueNodeThatHasHeardNoVoterMissesADelay() {
+    startShard(0, 0, -3);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
+    shard.killNode(FAR_NODE, 0);
+    shard.runFor(2000);
+
+    assertThat(estimateAgeNanos(FAR_NODE, /* delaySeconds= */ 3, /* connectionAgeSeconds= */ 0))
+        .isLessThan(100 * MILLISECOND);
+  }
+
   /** The wall clock seems to lead until a peer has echoed a packet from after the stop. */
   @Test
   void stopOfTheMonotonicClockHidesNoDelay() {
@@ -86,13 +98,17 @@ class WriteAgeTest {
 
   private void assertTrueAge(int nodeIndex, int delaySeconds, int connectionAgeSeconds) {
     long delayNanos = delaySeconds * SECOND;
+    assertThat(estimateAgeNanos(nodeIndex, delaySeconds, connectionAgeSeconds))
+        .as("age at node %d", nodeIndex)
+        .isBetween(delayNanos - 5 * MILLISECOND, delayNanos + 40 * MILLISECOND);
+  }
+
+  private long estimateAgeNanos(int nodeIndex, int delaySeconds, int connectionAgeSeconds) {
     long trueNanos =
         MachineClock.EPOCH_NANOS + shard.getCluster().getShard(0).getContext().getNowNanos();
     var write =
         new VoterWallClocks.TimedWrite(
-            trueNanos - delayNanos, 2 * SECOND, connectionAgeSeconds * SECOND);
-    assertThat(shard.getReplica(nodeIndex).estimateWriteAgeNanos(write))
-        .as("age at node %d", nodeIndex)
-        .isBetween(delayNanos - 5 * MILLISECOND, delayNanos + 40 * MILLISECOND);
+            trueNanos - delaySeconds * SECOND, 2 * SECOND, connectionAgeSeconds * SECOND);
+    return shard.getReplica(nodeIndex).estimateWriteAgeNanos(write);
   }
 }
