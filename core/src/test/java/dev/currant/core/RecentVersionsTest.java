@@ -13,6 +13,7 @@ import dev.currant.core.due.VersionSelector;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
+import dev.currant.core.wire.HoldReport;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.BitSet;
@@ -39,8 +40,19 @@ class RecentVersionsTest {
   @BeforeEach
   void installSettledRow() {
     clockNanos = NOW;
-    installs.recordOwnHold(HOLD_NANOS, NOW);
+    installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), NOW);
     store.installRow(createRow(0, KEY), (_, _, _) -> 0);
+  }
+
+  /** Bug 1327. */
+  @Test
+  void copyThatHearsNoPeerAssumesTheLongestHold() {
+    long laterNanos = NOW + 2 * SECOND;
+    installs.recordOwnHold(MILLISECOND, laterNanos);
+    assertThat(installs.computeSettleNanos(0)).isGreaterThanOrEqualTo(config.maxHoldNanos());
+
+    installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), laterNanos);
+    assertThat(installs.computeSettleNanos(0)).isBetween(HOLD_NANOS, HOLD_NANOS + MILLISECOND);
   }
 
   @Test

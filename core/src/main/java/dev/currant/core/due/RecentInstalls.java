@@ -46,6 +46,14 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
   private final WindowedMaximum relayedHold;
   private final WindowedMaximum promisedHold = new WindowedMaximum(PROMISE_WINDOW_NANOS);
   private final LongSupplier monotonicClock;
+
+  /**
+   * The least hold while no report arrives, since a catch-up can still bring rows. It is 0 for a
+   * voter that has voted for every row.
+   */
+  private final long unreportedHoldNanos;
+
+  private long lastReportNanos = Times.DISTANT_PAST;
   private volatile long settleDelayNanos;
   private BitSet importingSlots = new BitSet();
 
@@ -60,6 +68,7 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
 
   public RecentInstalls(ReplicaConfig config, LongSupplier monotonicClock) {
     this.monotonicClock = monotonicClock;
+    this.unreportedHoldNanos = config.getRequiredPeerCount() == 0 ? 0 : config.maxHoldNanos();
     long windowNanos = Math.max(MIN_WINDOW_NANOS, config.maxHoldNanos());
     ownHold = new WindowedMaximum(windowNanos);
     knownHold = new WindowedMaximum(windowNanos);
@@ -193,13 +202,16 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
   }
 
   public void receiveReport(HoldReport report, long nowNanos) {
+    lastReportNanos = nowNanos;
     recordKnownHolds(report.ownHoldNanos(), report.knownHoldNanos(), nowNanos);
   }
 
   private void recordKnownHolds(long directNanos, long relayedNanos, long nowNanos) {
     knownHold.addSample(directNanos, nowNanos);
     relayedHold.addSample(relayedNanos, nowNanos);
-    long holdNanos = Math.clamp(relayedHold.getMaximum(nowNanos), 0, MAX_REPORTED_HOLD_NANOS);
+    long minHoldNanos = lastReportNanos < nowNanos - MIN_WINDOW_NANOS ? unreportedHoldNanos : 0;
+    long holdNanos =
+        Math.clamp(relayedHold.getMaximum(nowNanos), minHoldNanos, MAX_REPORTED_HOLD_NANOS);
     long delayNanos = holdNanos + Times.computeMaxDrift(holdNanos);
     // Every read without a token loads this field, so an unchanged value is not stored again.
     if (delayNanos != settleDelayNanos) {
