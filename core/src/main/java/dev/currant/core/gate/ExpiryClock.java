@@ -99,10 +99,13 @@ final class ExpiryClock {
 
   /**
    * Returns whether a read may report the expiry now. If so, every token from now on covers {@code
-   * deadlineClock}. A {@code quorum} read also needs a proof without clocks.
+   * deadlineClock}. A {@code quorum} read also needs a proof without clocks. So does every read if
+   * writes need all voters: a voter then answers without its peers, and may not notice that its
+   * clock has stopped.
    */
   boolean tryConfirmExpiry(long deadlineClock, boolean quorum, long nowNanos) {
-    if (nowNanos < getExpiryNanos(deadlineClock) || (quorum && reachedClock < deadlineClock)) {
+    boolean needsProof = quorum || local.config.writeQuorum() == local.config.replicaCount();
+    if (nowNanos < getExpiryNanos(deadlineClock) || (needsProof && reachedClock < deadlineClock)) {
       return false;
     }
     local.clock.observeClock(deadlineClock);

@@ -310,12 +310,16 @@ public final class PurgeAgreement {
     }
     return switch (step.phase()) {
       case SEAL -> new PurgeStep(step.phase(), candidate, policy.retentionNanos());
-      case HOLD -> tryCompleteHold(step);
+      case HOLD -> tryCompleteHold(step, nowNanos);
       case PREPARE -> purgeBound.getDurableState().sealedClock() >= candidate ? step : null;
     };
   }
 
-  private @Nullable PurgeStep tryCompleteHold(PurgeStep step) {
+  private @Nullable PurgeStep tryCompleteHold(PurgeStep step, long nowNanos) {
+    // A read waits for a delete to take effect only while it finds the tombstone.
+    if (local.recentInstalls.mayBeUnsettled(step.candidate(), nowNanos)) {
+      return null;
+    }
     if (purgeBound.getDurableVisibleThrough() < step.clock()) {
       commit.requestBatch();
       return null;

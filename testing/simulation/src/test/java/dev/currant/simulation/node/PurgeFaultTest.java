@@ -413,7 +413,7 @@ class PurgeFaultTest {
   @Test
   void backfillDuringARoundIsRefusedOrKeptEverywhere() {
     Set<Integer> holderCounts = new TreeSet<>();
-    for (int delayMillis = 0; delayMillis < 600; delayMillis += 40) {
+    for (int delayMillis = 0; delayMillis < 1000; delayMillis += 40) {
       startShard(3, 10, 100);
       shard.writeKey(OTHER_KEY, null);
       shard.runFor(delayMillis);
