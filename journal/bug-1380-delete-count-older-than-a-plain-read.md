@@ -12,6 +12,9 @@ It need not wait for a row's due time, but it must wait for a pending entry that
 
 **Fix.** The count keeps the second wait, also through a forwarding node. `TOKENLESS_ORDER` now binds it too.
 
+**A regression.** The first fix passed 200 seeds, and then failed `CONNECTION_ORDER` in 3 of the next 3,500. A forwarded count now carried `SEEN 0`, which lets its target leave out a row that is not due yet, although the connection had read it.
+It now carries the highest clock, and so includes every visible row, as a local count does.
+
 **Cost.** Reasoned, not measured: a `DEL` without a token waits like a `GET` while its node cannot learn whether a write of the key was committed, and gets `UNAVAILABLE` at its deadline. `CDEL` reads nothing and is unchanged.
 
-**Test.** `RequestFaultTest.deleteCountsKeyThatAnEarlierPlainReadReturned`; both cases failed before the fix.
+**Tests.** `RequestFaultTest.deleteCountsKeyThatAnEarlierPlainReadReturned` and `forwardedDeleteCountsRowThatItsConnectionReadBeforeTheDueTime`; each failed before its fix.

@@ -173,6 +173,8 @@ public final class RequestSettings {
     holdsInTakeover |= options.tokenless;
     options.awaitsSettledEntries |= options.tokenless;
     options.tokenless = false;
+    // The target of a forwarded read must not leave out a row that is not due yet either.
+    options.seenClock = Long.MAX_VALUE;
   }
 
   /** Returns the deadline of work that starts at {@code nowNanos}. */

@@ -166,6 +166,36 @@ final class RequestFaultTest {
     }
   }
 
+  @Test
+  void forwardedDeleteCountsRowThatItsConnectionReadBeforeTheDueTime() {
+    Scenario replicas = new Scenario(1, 3, 2);
+    replicas.setRoundTripsMillis(12, 70, 62);
+    try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
+      long nowMillis = 3000;
+      servers.runUntilMillis(2800);
+      String key = servers.findKey(0);
+      RespConnection connection = servers.connectTo(1, 0);
+      // The tombstone is the older row that a read without a token may return.
+      var _ = servers.sendCommand(connection, "GET", key);
+      var _ = servers.sendCommand(connection, "DEL", key);
+      servers.runUntilMillis(nowMillis);
+      CompletableFuture<RespValue> write =
+          servers.sendCommand(servers.connectTo(0, 0), "SET", key, "value");
+      CompletableFuture<RespValue> read;
+      do {
+        read = servers.sendCommand(connection, "CGET", key, "CONFIDENCE", "0");
+        nowMillis += 2;
+        servers.runUntilMillis(nowMillis);
+      } while (!read.resultNow().toString().contains("value") && !write.isDone());
+      assertThat(write).isNotDone();
+
+      CompletableFuture<RespValue> count = servers.sendCommand(connection, "DEL", key);
+      servers.runUntilMillis(4000);
+
+      assertThat(count.resultNow()).hasToString("1");
+    }
+  }
+
   /** Bug 951. Voter 0 learns only late of voter 1's vote, which has committed the write. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
