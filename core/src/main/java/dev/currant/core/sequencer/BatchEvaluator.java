@@ -67,6 +67,14 @@ final class BatchEvaluator {
     return resultVersion - VERSION_STEP * Attempt.countUpdates(attempts);
   }
 
+  /**
+   * Returns the version at which a chain of receipts continues. A purged delete of the key can have
+   * any version up to the purge bound, and breaks the chain as every plain write does.
+   */
+  long getBaseVersion() {
+    return Math.max(base.getVersion(), purgeBound);
+  }
+
   /** Returns the replies to {@code attempt}, or null if it needs a result. Applies nothing. */
   @Nullable List<UpdateReply> evaluateIfUnchanged(Attempt attempt) {
     if (attempt.isRetry() || attempt.isRewrite() || evaluator.isChanged()) {
@@ -126,10 +134,10 @@ final class BatchEvaluator {
       minClock =
           attempt.isRetry() ? Math.min(minClock, attempt.record.firstAfterClock()) : minClock;
     }
-    if (minClock > base.getVersion()) {
+    if (minClock > getBaseVersion()) {
       return attempts;
     }
-    ReceiptTable.Chain chain = receipts.followChain(base.getVersion(), minClock);
+    ReceiptTable.Chain chain = receipts.followChain(getBaseVersion(), minClock);
     List<Attempt> unapplied = new ArrayList<>();
     for (Attempt attempt : attempts) {
       byte[] replies =

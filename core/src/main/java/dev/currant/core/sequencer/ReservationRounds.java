@@ -225,7 +225,8 @@ public final class ReservationRounds {
               + ExpirySweeper.computeLeadNanos(peers, nowNanos)
               + FINALIZATION_MARGIN_NANOS);
     }
-    ReceiptRecord receipt = ReceiptTable.createReceipt(batch.version, base.getVersion(), answers);
+    ReceiptRecord receipt =
+        ReceiptTable.createReceipt(batch.version, evaluator.getBaseVersion(), answers);
     receipts.addReceipt(receipt);
     peers.forEach(peer -> peer.appendRecord(receipt));
     batch.queue.confirmationRule.recordResult(batch, base.getVersion());

@@ -6,6 +6,7 @@ import static dev.currant.simulation.node.ScriptedCounter.createLongDeadlineOpti
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.simulation.scenario.Scenario;
@@ -100,7 +101,7 @@ class AtomicUpdateTest {
   @Test
   void retryAtAnotherVoterRepeatsTheReplyAfterTheSequencersDeath() {
     shard.awaitSuccess(counter.startSet(0, 2));
-    RequestOptions first = createFirstAttempt();
+    RequestOptions first = createFirstAttempt(shard);
     UpdateReply firstReply = shard.awaitSuccess(counter.startIncrement(SEQUENCER_INDEX, -1, first));
     shard.awaitSuccess(counter.startIncrement(0, -1));
     shard.killNode(SEQUENCER_INDEX, 20_000);
@@ -111,7 +112,7 @@ class AtomicUpdateTest {
 
   @Test
   void retryAppliesOnceAlthoughTheFirstAttemptArrivesLater() {
-    RequestOptions first = createFirstAttempt();
+    RequestOptions first = createFirstAttempt(shard);
     CompletableFuture<UpdateReply> delayed = counter.startIncrement(2, 1, first);
     shard.changeLinksFrom(2, link -> link.extraDelayNanos = 1000 * MILLISECOND);
 
@@ -125,7 +126,7 @@ class AtomicUpdateTest {
 
   @Test
   void retryBehindAPlainWriteIsUnknownAndAppliesNothing() {
-    RequestOptions first = createFirstAttempt();
+    RequestOptions first = createFirstAttempt(shard);
     shard.awaitSuccess(counter.startIncrement(0, 1, first));
     shard.awaitSuccess(counter.startSet(0, 100));
 
@@ -135,6 +136,30 @@ class AtomicUpdateTest {
     assertThat(retry).isCompletedExceptionally();
     assertThat(retry.exceptionNow()).hasMessageStartingWith("UNKNOWN");
     assertThat(counter.readValue(0)).isEqualTo(100);
+  }
+
+  /** Bug 1382. A later update of the missing key must not hide the gap in the chain either. */
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void retryBehindAPurgedDeleteIsUnknownAndAppliesNothing(int laterIncrementCount) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.purgePolicy = new PurgePolicy(true, 1000 * MILLISECOND);
+    ScriptedCounter purging = ScriptedCounter.startShard(scenario);
+    ScriptedShard purgingShard = purging.shard();
+    RequestOptions first = createFirstAttempt(purgingShard);
+    purgingShard.awaitSuccess(purging.startIncrement(0, 1, first));
+    long deleteVersion = purgingShard.writeKey(0, null);
+    purgingShard.runUntil(() -> purgingShard.getReplica(0).getPurgeBound() > deleteVersion);
+    purgingShard.runFor(500);
+    for (int count = 0; count < laterIncrementCount; count++) {
+      purgingShard.awaitSuccess(purging.startIncrement(0, 1));
+    }
+
+    CompletableFuture<UpdateReply> retry = purging.startIncrement(0, 1, createRetry(first));
+    purgingShard.runUntil(retry::isDone);
+
+    assertThat(purging.readValue(0)).isEqualTo(laterIncrementCount);
+    assertThat(retry.exceptionNow()).hasMessageStartingWith("UNKNOWN");
   }
 
   /** The dead sequencer's receipt has arrived, but its result never left its disk. */
@@ -151,7 +176,7 @@ class AtomicUpdateTest {
     assertThat(counter.readValue(0)).isOne();
   }
 
-  private RequestOptions createFirstAttempt() {
+  private static RequestOptions createFirstAttempt(ScriptedShard shard) {
     RequestOptions options = createLongDeadlineOptions();
     options.requestId = 42;
     options.afterClock = shard.getReplica(0).getShardClock();
