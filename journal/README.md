@@ -88,6 +88,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Peer security](peer-security.md)
 - [An independent check of the promises](promise-check.md)
 - [Updates and expiry in the promise check](update-promise-check.md)
+- [The last check of the promises](last-promise-check.md)
 - [Client TLS and roles](client-security.md)
 - [Named users](named-users.md)
 - [Rotating secrets](rotation.md)

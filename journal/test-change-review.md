@@ -291,3 +291,24 @@ The exact tolerance is the slowest path through two live voters, and only while 
 
 **Verdict on `OrderPromises`: as strict.** It has no limit of hops. Its exemption for regions without a read replica now looks up each read replica's region, instead of inferring it from their number.
 That gives the same result in every earlier scenario, and does not exempt a reading region.
+
+## The last fixes of 0.3.0 (`5deffec6` to `863ffe24`)
+
+A model that wrote none of these changes read the diff of every changed or deleted test, check and script. Unless a row says so, it did not run them. No change hides a loss or a wrong answer that it could find. Some are weaker in one respect, and two planted bugs are unproven.
+
+| Change | Verdict |
+| --- | --- |
+| `f34d70ea`: `bench` applies no limit to a stock client's requests that go to the faulty node | **Weaker, and wider than its reason.** The latency target covers only plain reads at healthy nodes. But the row also drops the limits on failures, covers writes, and applies to every fault of a node, including a graceful restart. Staleness is still checked. |
+| `fe6c8576`: `ExpiryCheck` skips a plain write that a result passed over | Weaker, and justified: such a write can take effect just before the later one. The write must be unacknowledged at the observation and never read. The later write need not have committed, which is looser than that reason. |
+| `964da87a`: `ExpiryCheck` accepts a deadline that the median wall clock has reached | Weaker in that window, and justified, since this is the documented deadline. Stricter overall: its earlier bounds all came from the nodes under test. |
+| `f3624eb3`, `fe6c8576`: the new bounds need the timing assumption, and gain a link's delay | They narrow only what `964da87a` added. What remains is loose: 30 ms or more, the extremes of the whole run, and **no independent lower bound on a final deadline in any seed with a restart or a move** (bug 1301). |
+| `4f87a5cf`: an exempted `FALLBACK` read sets no position for later reads | Weaker, and justified: promise 5 counts it as a read at confidence 0. |
+| `4f87a5cf`: `FasterLinkTest` | Stricter for changes of 10 ms and more. **Its row for 5 ms, which allowed no quorum read at all, is gone**; only `PeerClockTest` covers that case, without a server. |
+| `unmeasured_links_shift_expiry.py` became `DeadlineClockErrorTest` | Stricter: 5 or 30 ms instead of 100, and it runs in CI. The deleted script saw no early expiry in 7 runs at `878016df`. |
+| `8782afbf`: `ImportJobTest` | As strict. The old case is now that of a finished run, and a live run is still refused. |
+| `d6e64f3c`: `FallbackTest` | Stricter. `readFailsIfTheRegionLacksItsSessionOrTheKeysExpiry` keeps the tagged case. |
+| `abe9d3df`: `cursor_outlives_erased_shard.py` has two voters and no markers | Stricter for the bug. The script no longer covers a shard of one voter. |
+| `9df5ec7d`, `d6a486db`: expected failures became regression tests | Stricter. |
+| `7a1b052c`: `PurgeFaultTest`; `b08af490`: more expiring keys; `6296feec`: the count of `DEL` | Stricter: supersets of the earlier cases, under the same limits. |
+| `ccc08f20`: `RecentVersionsTest`; `ad854e6e`: `FailoverTest`; `863ffe24`: `AtomicUpdateTest`; `4cd235c6`; `dedcae7d` | As strict. Only their setup or helpers changed. |
+| `4f13ab76`, `0830896a`: three planted bugs follow the code | The mutations are equivalent. **`server-overlapping-writes-are-not-forwarded` and `past-392-rerun-ignores-an-erased-shard` were not shown to be caught** in their new form. |
