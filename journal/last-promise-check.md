@@ -1,6 +1,6 @@
 # The last check of the promises
 
-**Result: no lost write and no wrong answer** in 8 runs, with 29.9 million answered reads of keys and 1.7 million acknowledged writes and updates.
+**Result: no lost write and no wrong answer** in 9 runs, with 34.4 million answered reads of keys and 1.8 million acknowledged writes and updates.
 Runs 1 to 7 used commit `878016df`. One fix followed (bug 1382), and the later runs used it: `863ffe24`.
 
 A model that wrote none of Currant listed the promises from the brief and the manual. It wrote the recorder and the checker in `testing/second-check/`. They share only a small RESP client of `testing/reproductions/` with the other tests.
@@ -15,8 +15,8 @@ python3 -m pytest testing/second-check              # the planted violations
 
 Two shards in three regions ran as separate processes, at round trips of 12, 70 and 62 ms, on 12 vCPUs that other work shared. All runs but 8 set `warm_up=false`, to shorten restarts.
 
-- **Clients.** Two processes sent about 20,000 reads of keys a second, skewed toward a few keys. The Java client read 9.2 million without a near cache and 9.4 million with one, of which 4.4 million were hits. It used shared and private sessions, bursts of 1,500 asynchronous calls, and a bulk writer.
-  Redis connections read 3.2 million with plain commands, 3.6 million with `CGET` and `CMGET`, and 4.5 million in pipelines to every node, which keep sending while it is paused. Twelve sessions moved among all regions and both kinds of client by their tokens.
+- **Clients.** Two processes sent about 20,000 reads of keys a second, skewed toward a few keys. The Java client read 10.6 million without a near cache and 10.7 million with one, of which 4.9 million were hits. It used shared and private sessions, bursts of 1,500 asynchronous calls, and a bulk writer.
+  Redis connections read 4.1 million with plain commands, 4.2 million with `CGET` and `CMGET`, and 4.9 million in pipelines to every node, which keep sending while it is paused. Twelve sessions moved among all regions and both kinds of client by their tokens.
 - **Faults.** Each full run has 14, shuffled by its number as the seed: a killed voter, a terminated node, all voters of a shard killed, a pause of 8 s, short pauses, a paused client, an isolated region, a restart inside one, a cut link,
   changes of delay and loss, an empty disk, an old disk while a third voter is cut off, and a reshard to three shards and back, with pauses and a kill meanwhile.
 - **The end.** Every written key is read at every node.
@@ -31,6 +31,7 @@ Two shards in three regions ran as separate processes, at round trips of 12, 70 
 | 6 | `878016df` | `write_quorum=3`; 7 faults | 1,528,466 | 20,547 | 63,629 | 2,047 | 0 |
 | 7 | `878016df` | `ack_hold=off` | 3,247,299 | 118,747 | 186,059 | 1,526 | 0 |
 | 8 | `863ffe24` | Read replicas; 6 faults | 3,822,335 | 47,386 | 206,581 | 1,484 | 0 |
+| 9 | `863ffe24` | Purges after 40 s | 4,444,169 | 80,558 | 160,001 | 1,768 | 0 |
 
 Most failures are expected, since clients keep sending to isolated regions and dead shards. They were not judged. Reads of rarely written keys were added for run 5, and the confidences 0.9 and 0.99 for run 7.
 
@@ -40,21 +41,21 @@ The counts are the comparisons that each check made in all runs.
 
 | Promise | Checks |
 |---|---|
-| 1. An acknowledged write is never lost. | `final_state` 3,401,067 |
-| 1. A later write gets the higher version, also after `UNKNOWN`. | `write_order` 770,083; `unknown_write_order` 768,477. Only within a key. |
-| A refused write never appears. | `refused_write_is_invisible` 26,922,427 |
-| 2. A read returns a written value, with its version. | `value_was_written` 26,922,427; `value_has_one_version` 15,398,515 |
+| 1. An acknowledged write is never lost. | `final_state` 3,658,767 |
+| 1. A later write gets the higher version, also after `UNKNOWN`. | `write_order` 841,578; `unknown_write_order` 839,754. Only within a key. |
+| A refused write never appears. | `refused_write_is_invisible` 29,921,111 |
+| 2. A read returns a written value, with its version. | `value_was_written` 29,921,111; `value_has_one_version` 17,209,059 |
 | 3. At most 1-p of 100,000 reads are stale. | `stale_share`, over every window, in all regions and in each. **Weakly tested**: see below. |
-| Confidence 1 and the paths `watermark`, `lease` and `quorum` are never stale. | `never_stale` 24,407,816 |
-| 4. A session never goes backwards, and its writes apply in order: by connection, Java session or token, at any p, also with `FALLBACK`. | `session_order` 28,398,119; `imported_token` 199,598 |
-| 5. A read reaches p or fails, unless it has `FALLBACK`. | `confidence_is_reached` 26,665,435; `fallback_is_requested` 1,017,372; `documented_outcome` 37,247,183 |
-| 6. Writes and reads without a token are linearizable. | `linearizable_versions` 5,215,455; `linearizable_register` 700,725 |
-| 7. Updates are linearizable and apply at most once: `INCR`, `HINCRBY`, `CINCRBY` with `MAX`, `GETSET`, `SET NX`, `IFEQ`, `SEQUENCE`. | `linearizable_update` 426,485; `increment_result_is_unique` 116,748; `increment_applies_at_most_once` 1,272,233; `counter_bound` 116,748; `value_is_replaced_once` 55,535; `swap_is_atomic` 645,190; `rejection_has_a_cause` 61,342 |
-| An `HSET` of several fields is atomic. | `hash_update_is_atomic` 812,481, and the checks of promise 6 |
-| A key lives until its deadline, expires within 3 ms, and never returns; `PEXPIRE`, `PERSIST` and `DEL` apply. | `key_lives_until_deadline` 1,024,399; `key_expires_in_time` 456,906; `expired_key_stays_missing` 144,080; `extension_finds_live_key` 2,013 |
-| A named user reads, writes and scans only within its role and patterns. | `user_permissions` 201,776. The near caches ran as a user with patterns. |
-| A scan misses no key, through faults and slot moves. | `scan_is_complete` 232 |
-| A pass of the changes feed covers every earlier write and delete. | `feed_covers_write` 1,446,173 |
+| Confidence 1 and the paths `watermark`, `lease` and `quorum` are never stale. | `never_stale` 28,265,422 |
+| 4. A session never goes backwards, and its writes apply in order: by connection, Java session or token, at any p, also with `FALLBACK`. | `session_order` 32,622,088; `imported_token` 216,939 |
+| 5. A read reaches p or fails, unless it has `FALLBACK`. | `confidence_is_reached` 30,314,285; `fallback_is_requested` 1,034,506; `documented_outcome` 42,340,417 |
+| 6. Writes and reads without a token are linearizable. | `linearizable_versions` 6,144,932; `linearizable_register` 769,411 |
+| 7. Updates are linearizable and apply at most once: `INCR`, `HINCRBY`, `CINCRBY` with `MAX`, `GETSET`, `SET NX`, `IFEQ`, `SEQUENCE`. | `linearizable_update` 486,756; `increment_result_is_unique` 129,357; `increment_applies_at_most_once` 1,409,478; `counter_bound` 129,357; `value_is_replaced_once` 61,680; `swap_is_atomic` 707,731; `rejection_has_a_cause` 67,605 |
+| An `HSET` of several fields is atomic. | `hash_update_is_atomic` 950,540, and the checks of promise 6 |
+| A key lives until its deadline, expires within 3 ms, and never returns; `PEXPIRE`, `PERSIST` and `DEL` apply. | `key_lives_until_deadline` 1,124,572; `key_expires_in_time` 501,126; `expired_key_stays_missing` 160,809; `extension_finds_live_key` 2,271 |
+| A named user reads, writes and scans only within its role and patterns. | `user_permissions` 227,303. The near caches ran as a user with patterns. |
+| A scan misses no key, through faults and slot moves. | `scan_is_complete` 262 |
+| A pass of the changes feed covers every earlier write and delete. | `feed_covers_write` 1,583,504 |
 
 **Promise 3 held almost without the estimator.** No read at 0.999 got an estimate in any run, so none was stale. In run 7, 3 of 346,603 reads at 0.9 were stale, with 11,845 estimates, and 1 of 138,496 at 0.99, with 1,721.
 
