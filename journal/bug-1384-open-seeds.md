@@ -1,0 +1,18 @@
+# Bug 1384: seeds that still fail
+
+**Open.** About one seed in 500 fails on the last commits. All but one are failed requests. None was traced to its end, so each cause below is a reading of the seed's faults and errors.
+
+| Seeds | What fails | Likely cause |
+|---|---|---|
+| **50031432** | A read returned a value 34 ms after its final deadline; the check allows 31 ms. | The shard's time led by 0.7 s after restarts, and `max_hold_ms` was 20. A final deadline follows the shard's time, as in [bug 1301](bug-1301-clock-step-expires-final-rows-early.md), where it comes early. |
+| **50000549**, 50006176, 50015106, 50023093, 50030557, 50032316 | 1 to 9% of the requests fail, first with `BUSY`. | In the first, 1,271 writes arrive within 7 ms just as a link is cut, at round trips of up to 235 ms. Write pacing admits too few for that path. |
+| **773**, 50004786, 50004966, 50018302, 50018931, 50033507 | 1 to 4% fail, first updates with `UNAVAILABLE` or `UNKNOWN`. | 250 updates/s of a few keys leave a backlog that outlasts a fault or a move by more than the second that the check allows. Seed 773 has two voters, 3% loss and a stream buffer of 105 KB. |
+| **50004368** | 1% fail, first plain writes that an update has overtaken. | Five of five voters, up to 216 ms apart, and one key with both kinds of write. A sequencer waits for a far voter's writes only for a limited time. |
+| 50001879 | Reads fail while partitions hold up a move for 5 s. | [Bug 341](bug-341-read-waits-for-a-withheld-vote.md) |
+| **50012248**, 50032626 | A write with `LOCAL` gets "the disk is stalled". | In the first, the disk's fault had ended 0.7 s earlier, but a flush could still take its 0.9 s. The check may be too strict. |
+| **50033945** | A read gets `BUSY too many reads need the disk`. | Its node was shut down 2 ms after it was sent, so the error may only be misnamed. |
+| **50033651** | An import stops and says that a shard was erased during its job. | The simulation had erased none then; it had moved slots, and replaced one voter's disk. The import loses nothing, but asks for `--restart`. |
+
+Seed 773 is among the default seeds, so `./currant simulate` exits with 1. `run-planted-bugs` takes any failing seed for a catch, so its verdict is unreliable for a bug that needs hundreds of seeds.
+
+**Test.** `OpenSeedTest` runs the seeds in bold.

@@ -1,0 +1,30 @@
+package dev.currant.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Known issues: see journal/bug-1384-open-seeds.md. Any change of the product or the generator can
+ * give a seed another course, so a seed that passes does not prove a fix.
+ */
+final class OpenSeedTest {
+  @ParameterizedTest
+  @CsvSource({
+    "50031432, EXPIRY, the row had expired",
+    "50000549, AVAILABILITY, BUSY writes arrive faster",
+    "773, AVAILABILITY, no sequencer answered",
+    "50004368, AVAILABILITY, an atomic update of the key overtook",
+    "50012248, UNEXPECTED_ERROR, the disk is stalled",
+    "50033945, UNEXPECTED_ERROR, too many reads need the disk",
+    "50033651, EXCEPTION, a shard was erased or recovered by force"
+  })
+  void knownIssueSeedFailsItsCheck(long seed, String checkName, String expectedText) {
+    assertThat(SeedRunner.runSeed(seed, null).violations())
+        .singleElement()
+        .asString()
+        .startsWith(checkName)
+        .contains(expectedText);
+  }
+}
