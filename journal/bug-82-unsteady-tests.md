@@ -39,7 +39,7 @@ By reasoning, writes in such a cluster take up to two of those intervals longer.
 
 ## The whole suite on two cores
 
-**It does not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The later runs below cover most of the rest.
+[The last section](#the-whole-suite-on-two-cores-for-030) has the latest runs. **At first it did not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The later runs below cover most of the rest.
 
 - `clientsThatKeepTheirSlotMapAreServedByForwarding` failed 4 of 4 runs, once with heartbeats of 2 ms: "the node was paused", or `UNKNOWN`. It passed once on four cores.
   By `/proc/PID/task/TID/schedstat`, serving nodes' replica and I/O threads waited for a core for up to 0.7 s, and meanwhile ran for about a tenth of that.
@@ -100,3 +100,18 @@ Beside these runs, the server's `CommandsTest.oversizedArgumentsHarmNoOtherComma
 
 `ManyShardsTest` failed once in CI on busy cores: its count of client threads rose by one instead of two. By reading, an earlier test's [expiry thread](bug-390-close-reports-unknown-early.md) ended meanwhile, so it now counts only new threads.
 `CommandsTest.closeFailsOutstandingCallsAndEndsThreads` raced with the end of that thread too. It now requires the other threads to have ended when `close()` returns, and waits for that one.
+
+## The whole suite on two cores for 0.3.0
+
+`./currant test` at d5ad2e93, pinned to two vCPUs of a busy AMD EPYC machine, in its own network namespace. It took **87 minutes**: 56 for `cli`, 12 for the simulation, about 6 for `server` and 3 for `client`. Five cases of `cli` were skipped. Three tests failed:
+
+| Test | Cause | Afterwards, on two cores |
+| --- | --- | --- |
+| The client's `FailoverTest.localReplyWinsIfBothArriveDuringAStallOfTheClient`, in 2 of 2 runs of its module | It needed a second hedge, which the [reserve](bug-1230-slow-failover-from-a-starved-voter.md) denies. It passed only after seconds, by my reading when a late probe caused a suspicion. | The local node refuses that read instead. 5 of 5 runs pass in 0.3 s, and 4 of 4 fail without `readLocalReplies`. The module passes at 863ffe24. |
+| `ExpirySessionTest`, seed 2 | The expiry check reported a violation outside the timing assumption. The check was corrected after d5ad2e93; which commit cured this seed was not established. | The module passes at 878016df. |
+| `DistributionTest` | The run's own set-up: Maven was offline, and then refuses to deploy even to a directory. | It passes without that option. |
+
+The whole command was not run again after these, so no single run on two cores has passed.
+
+`ReshardEndToEndTest` passed 4 of 4 runs, in 297 to 402 s, and `ReadReplicaEndToEndTest` 3 of 3. Nothing was changed for them, and their earlier failures were not reproduced, so their causes remain unconfirmed.
+The two cores are still saturated: in one sample, a new voter's replica thread ran for a tenth of the time, and waited for a core for over three quarters of it.

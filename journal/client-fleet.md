@@ -25,6 +25,9 @@ Those cores carried **10,000 items/s, an eighth of the peak**: with 1,000 client
 
 The ratio is 1.1 to 1.7, **but this rate flatters it**. Here 16 clients already send nearly a packet for each request, whereas at the peak they batch: the earlier run had 2.2 for 333 clients. The limit of three is not shown for 1,000 clients at the peak.
 
+On five cores at 878016df, 16 clients read 28,000 items/s at a p99 of 5 to 16 ms. **1,000 clients did not sustain that rate**: they read 10,400 to 23,700 items/s, at a p99 of 0.7 to 8.8 s, in three runs.
+The node used only 0.31 to 0.61 of its core, so the four cores of the clients and the other nodes are the likely limit. That was not confirmed.
+
 ## What leases cost
 
 Fewer clients, each with its real share of the reads, beside the peak's 7,500 writes/s: `benchmarks/fleet.sh --keys 200000 --reads-per-s 10000 --clients 40,40,4,10 --warm-up-s 25` at ad854e6e. Cells are without / with near caches, in one run each.
