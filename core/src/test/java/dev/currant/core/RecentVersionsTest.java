@@ -10,6 +10,7 @@ import dev.currant.core.due.DueTime;
 import dev.currant.core.due.RecentInstalls;
 import dev.currant.core.due.RecentVersions;
 import dev.currant.core.due.VersionSelector;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
@@ -44,12 +45,14 @@ class RecentVersionsTest {
     store.installRow(createRow(0, KEY), (_, _, _) -> 0);
   }
 
-  /** Bug 1327. */
+  /** Bugs 1327 and 1383. The hold after a voter's start exceeds the default maximum. */
   @Test
   void copyThatHearsNoPeerAssumesTheLongestHold() {
     long laterNanos = NOW + 2 * SECOND;
     installs.recordOwnHold(MILLISECOND, laterNanos);
-    assertThat(installs.computeSettleNanos(0)).isGreaterThanOrEqualTo(config.maxHoldNanos());
+    assertThat(installs.computeSettleNanos(0))
+        .isGreaterThanOrEqualTo(config.maxHoldNanos())
+        .isGreaterThanOrEqualTo(VoteHold.START_HOLD_NANOS);
 
     installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), laterNanos);
     assertThat(installs.computeSettleNanos(0)).isBetween(HOLD_NANOS, HOLD_NANOS + MILLISECOND);

@@ -1,6 +1,7 @@
 package dev.currant.core.due;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -68,7 +69,10 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
 
   public RecentInstalls(ReplicaConfig config, LongSupplier monotonicClock) {
     this.monotonicClock = monotonicClock;
-    this.unreportedHoldNanos = config.getRequiredPeerCount() == 0 ? 0 : config.maxHoldNanos();
+    this.unreportedHoldNanos =
+        config.getRequiredPeerCount() == 0
+            ? 0
+            : Math.max(config.maxHoldNanos(), VoteHold.START_HOLD_NANOS);
     long windowNanos = Math.max(MIN_WINDOW_NANOS, config.maxHoldNanos());
     ownHold = new WindowedMaximum(windowNanos);
     knownHold = new WindowedMaximum(windowNanos);
