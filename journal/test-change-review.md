@@ -298,7 +298,7 @@ A model that wrote none of these changes read the diff of every changed or delet
 
 | Change | Verdict |
 | --- | --- |
-| `f34d70ea`: `bench` applies no limit to a stock client's requests that go to the faulty node | **Weaker, and wider than its reason.** The latency target covers only plain reads at healthy nodes. But the row also drops the limits on failures, covers writes, and applies to every fault of a node, including a graceful restart. Staleness is still checked. |
+| `f34d70ea`: `bench` applies no limit to a stock client's requests that go to the faulty node | **Weaker, and wider than its reason.** The latency target covers only plain reads at healthy nodes. But the row also drops the limits on failures, covers writes, and applies to every fault of a node, including a graceful restart. Staleness is still checked. Since this review, writes and graceful restarts have their limits again. |
 | `fe6c8576`: `ExpiryCheck` skips a plain write that a result passed over | Weaker, and justified: such a write can take effect just before the later one. The write must be unacknowledged at the observation and never read. The later write need not have committed, which is looser than that reason. |
 | `964da87a`: `ExpiryCheck` accepts a deadline that the median wall clock has reached | Weaker in that window, and justified, since this is the documented deadline. Stricter overall: its earlier bounds all came from the nodes under test. |
 | `f3624eb3`, `fe6c8576`: the new bounds need the timing assumption, and gain a link's delay | They narrow only what `964da87a` added. What remains is loose: 30 ms or more, the extremes of the whole run, and **no independent lower bound on a final deadline in any seed with a restart or a move** (bug 1301). |

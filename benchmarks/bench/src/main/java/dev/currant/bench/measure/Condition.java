@@ -5,7 +5,7 @@ public enum Condition {
   NO_FAULT("no fault"),
   /** One node was faulty, and it is the local replica of one of the request's keys. */
   FAULTY_NODE_KEYS("faulty node's keys"),
-  /** One node was faulty, and a stock client sent the request to it. No limit applies. */
+  /** One node was faulty, and a stock client sent the read to it. No limit applies. */
   FAULTY_TARGET("sent to faulty node"),
   /** One node was faulty, and the request did not need it. */
   OTHER_KEYS("other keys"),

@@ -73,9 +73,13 @@ public final class FaultPeriod {
         && shards.get(node.shardIndex());
   }
 
-  /** Returns whether a stock client sends a request for {@code shards} to the faulty node. */
+  /**
+   * Returns whether a stock client sends a request for {@code shards} to the faulty node. A
+   * graceful restart does not count.
+   */
   boolean isFaultOfTarget(StockRouting routing, int regionIndex, BitSet shards) {
     return fault instanceof Fault.OfNode node
+        && node.kind() != Fault.Kind.RESTART
         && node.regionIndex() == regionIndex
         && node.copyIndex() == (routing == StockRouting.READ_REPLICA ? 1 : 0)
         && (routing == StockRouting.FORWARD

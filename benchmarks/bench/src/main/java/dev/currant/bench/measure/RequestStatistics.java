@@ -187,6 +187,7 @@ public final class RequestStatistics {
 
   private Condition classifySample(RequestSample sample) {
     return overlappingPeriods.size() == 1
+            && !sample.isWrite()
             && scenario.traffic().get(sample.trafficIndex()).client() != ClientMode.JAVA
             && overlappingPeriods
                 .getFirst()

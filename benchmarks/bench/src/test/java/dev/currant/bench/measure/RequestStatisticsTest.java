@@ -46,33 +46,36 @@ class RequestStatisticsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "shared, slot, 1, 0, FAULTY_TARGET",
-    "shared, slot, 0, 0, OTHER_KEYS",
-    "shared, slot, 1, 1, FAULTY_NODE_KEYS",
-    "shared, read_replica, 1, 0, FAULTY_NODE_KEYS",
-    "shared, read_replica, 1, 1, FAULTY_TARGET",
-    "shared, forward, 1, 0, FAULTY_NODE_KEYS",
-    "shared, forward, 0, 0, FAULTY_TARGET",
-    "java, slot, 1, 0, FAULTY_NODE_KEYS"
+    "shared, slot, 1, 0, KILL, false, FAULTY_TARGET",
+    "shared, slot, 0, 0, KILL, false, OTHER_KEYS",
+    "shared, slot, 1, 1, KILL, false, FAULTY_NODE_KEYS",
+    "shared, read_replica, 1, 0, KILL, false, FAULTY_NODE_KEYS",
+    "shared, read_replica, 1, 1, KILL, false, FAULTY_TARGET",
+    "shared, forward, 1, 0, KILL, false, FAULTY_NODE_KEYS",
+    "shared, forward, 0, 0, KILL, false, FAULTY_TARGET",
+    "shared, slot, 1, 0, KILL, true, FAULTY_NODE_KEYS",
+    "shared, slot, 1, 0, RESTART, false, FAULTY_NODE_KEYS",
+    "java, slot, 1, 0, KILL, false, FAULTY_NODE_KEYS"
   })
   void separatesPlainReadsThatWereSentToTheFaultyNode(
       String client,
       String routing,
       int faultyShardIndex,
       int faultyCopyIndex,
+      Fault.Kind kind,
+      boolean isWrite,
       Condition expected) {
     Scenario scenario =
         ScenarioParser.parseScenario(
             "{client: %s, stock_routing: %s, cluster: {read_replicas: 1}, traffic: [{kind: standard, reads_per_s: 1}]}"
                 .formatted(client, routing),
             new Overrides());
-    Fault fault =
-        new Fault.OfNode(Fault.Kind.KILL, 0, 1, 2, faultyShardIndex, faultyCopyIndex, false);
+    Fault fault = new Fault.OfNode(kind, 0, 1, 2, faultyShardIndex, faultyCopyIndex, false);
     List<FaultPeriod> periods = List.of(new FaultPeriod(fault, "kill"));
     long nowNanos = System.nanoTime();
     BitSet shards = new BitSet();
     shards.set(1);
-    new RequestSample(0, 2, false, nowNanos, nowNanos, nowNanos, shards, 1, 0, 0, 0, 0)
+    new RequestSample(0, 2, isWrite, nowNanos, nowNanos, nowNanos, shards, 1, 0, 0, 0, 0)
         .packSample(samples);
     RequestStatistics statistics = new RequestStatistics(scenario, new Timeline(nowNanos), periods);
 
