@@ -120,3 +120,46 @@ Each client sends one `GET` at a time, so slow periods weigh little in the perce
 | No read replicas | 18 | 0 | 0.2 to 0.4 | 0.9 to 1.9 | 1,045 to 9,188 |
 | One per region, all voters first | 0 | 0 | 0.4 to 0.7 | 5.1 to 18 | 86 to 143 |
 | One per region, each directly after its voter; 20 busy cores | 0 | 0 | 0.3 to 1.7 | 15 to 66 | 118 to 394 |
+
+## On separate machines
+
+With 400 million items, 2 million reads/s and 60,000 writes/s on separate virtual machines, Currant kept every promise and failed no read.
+**It missed a read p99 of 10 ms**, with 11 to 14.5 in the worst region, where the network alone took 8 to 10.
+
+Each region had 8 voters and 8 read replicas of six cores with `direct_io=true`, and 16 clients of four cores with a near cache.
+The machines had AMD EPYC cores with 4 GiB each, on shared hosts whose speeds differ by up to a factor of 2, and their traffic crossed user-space tunnels.
+The regions were 12, 70 and 62 ms apart with 0.1% loss. TLS and peer encryption were on. See [the method](../docs/distributed-benchmark.md) and [all runs](scale-full-size.md).
+
+| `bench scenarios/valdria.yaml` as of release e6180f52 | Read p99 in a / b / c, ms | Write p50, ms |
+| --- | --- | --- |
+| `check-network`, the median machine | 7.7 / 9.9 / 8.0 | |
+| **Ten minutes** | **14.5 / 12.4 / 11.3** | 102 to 106 |
+| Its cache misses; its pages | 19 / 14 / 13; 19 / 17 / 15 | |
+| Its best, median and worst client machine | 8.6, 11.3, 56 | |
+| Two minutes, twice | 10.9 / 10.6 / 9.7; 11.4 / 11.7 / 10.9 | 101 to 107 |
+| 30 s at twice the rates, with two I/O threads per client | 15.9 / 12.1 / 13.0 | 104 to 108 |
+| 30 s without read replicas | 11.7 / 10.1 / 10.6 | 77 to 94 |
+| 30 s without the near cache | 14.7 / 11.1 / 11.6 | 91 to 103 |
+| 30 s without either | 12.5 / 12.2 / 16.6 | 61 to 78 |
+
+The near cache answered 54% of the items, and lowered read p50 from 4.4 ms to between 0.8 and 1.7.
+
+| That release's `valdria-faults.yaml`, one run | Read p99 in a / b / c, ms |
+| --- | --- |
+| The key of a sale with 5,000 writes/s | 10.9 / 8.6 / 6.8 |
+| A voter killed in each region | 12.2 / 11.1 / 11.9 |
+| In `c`, the busiest voter frozen for 8 s, then another's machine lost | 12.4 / 12.0 / 10.3; their keys 13.6 |
+
+### One shard of four, in the second rehearsal
+
+`scenarios/valdria-shard.yaml` has 100 million JSON rows, 500,000 reads/s and 15,000 writes/s. It ran on six nodes of eight cores and twelve clients of four, on much busier hosts, with `poll-while-idle` and a sale of 5,000 updates/s on one key.
+Every promise held, also through power losses of all nodes in a smaller run, and the Java client failed no read. **It missed 10 ms.** [The journal](scale-one-shard.md) has all runs, most of them worse.
+
+| One run | Read p99 in a / b / c, ms |
+| --- | --- |
+| `check-network`, the median client | 8.3 / 6.3 / 9.1 |
+| The Java client | 9.2 / 7.4 / 13.8; in the worst 10 s, 31 / 13 / 20 |
+| The sale's key | 6.2 / 2.5 / 12.9 |
+| In `c`, with its voter frozen for 8 s; in `a`, with its voter killed and restarted | 14.3; 64.5 |
+| Twice the rates, without the sale; 17% of the writes got `BUSY` | 32 / 6.7 / 22 |
+| Plain reads, a tenth of the traffic | 10.0 / 26 / 9% timed out |

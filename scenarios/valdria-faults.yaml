@@ -11,5 +11,5 @@ traffic:
   - {kind: standard, name: plain, client: shared, reads_per_s: 200000, writes_per_s: 0, ramp_s: 20}
   - {kind: checkout, start_s: 10, duration_s: 30, stock: 120000, writes_per_s: 5000, reads_per_s: 100000}
 faults:
-  - {kind: declared, node: c0, start_s: 49.8, duration_s: 10.2}
+  - {kind: declared, node: c0, start_s: 49.8, duration_s: 20.2}
   - {kind: declared, node: c1, start_s: 90, duration_s: 380}
