@@ -115,3 +115,12 @@ The whole command was not run again after these, so no single run on two cores h
 
 `ReshardEndToEndTest` passed 4 of 4 runs, in 297 to 402 s, and `ReadReplicaEndToEndTest` 3 of 3. Nothing was changed for them, and their earlier failures were not reproduced, so their causes remain unconfirmed.
 The two cores are still saturated: in one sample, a new voter's replica thread ran for a tenth of the time, and waited for a core for over three quarters of it.
+
+## Three failures at a load average of 150 to 180
+Two whole runs beside other work failed these, once each. None was traced or changed.
+
+| test | message | likely cause, by reading |
+| --- | --- | --- |
+| `UpdateCommandsTest.pipelinesInThreeRegionsSellEachUnitOnce` | `UNKNOWN BEFORE has passed` | A forwarded update outlasted its deadline. |
+| `EarlierExportTest.onlyEarlierToolsAreRefusedRowsWithAttributes` | `the disk is too slow for the request's deadline` | A starved log thread looks like a slow disk. |
+| `CommandsTest.writeOvertakesPacedBulkWritesExceptOfItsOwnKeyAndConnection` | The ordinary write got the higher version | A starved node parses bulk writes more slowly than it paces them, so none waits to be overtaken. |
