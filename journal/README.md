@@ -147,6 +147,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 
 ## Past runs
 
+- [The last builds of 0.3.0, timed](results-0.3.0.md)
 - [Results up to release 72d2396](release-results.md)
 - [Figures that the manual had for builds before 0.2.0](earlier-figures.md)
 - [939 nodes on 1,000 machines, and 48 on one](many-nodes-results.md)

@@ -163,3 +163,55 @@ Every promise held, also through power losses of all nodes in a smaller run, and
 | In `c`, with its voter frozen for 8 s; in `a`, with its voter killed and restarted | 14.3; 64.5 |
 | Twice the rates, without the sale; 17% of the writes got `BUSY` | 32 / 6.7 / 22 |
 | Plain reads, a tenth of the traffic | 10.0 / 26 / 9% timed out |
+
+## From the page of results
+
+[The last builds of 0.3.0](results-0.3.0.md) replaced these. Figures marked † are from builds after release 72d2396, up to 052ffde8. The others are from that release or before it.
+
+### A flash sale †
+
+Two shards serve 200,000 items/s and 6,000 writes/s at 1% loss. For the last 10 s, one key gets 5,000 writes/s and 50,000 reads/s more. Ranges cover three runs at 052ffde8, on an idle machine, of:
+
+```sh
+./currant bench scenarios/sale.yaml --client shared --keys 200000 --warm-up-s 10 --duration-s 30
+```
+
+| `--client` | The sale key's read p99 in the worst region, ms | Other keys, in the worst 10 s | Their write p50 in a / b / c, ms |
+|---|---|---|---|
+| `java` | 1.8-2.0 | 1.3-1.5 | 76/80/152 |
+| `shared`: plain `GET` and `MGET` | 5.98-**6.11** (target 6) | 5.7-5.8 | 92/96/168 |
+
+In alternating runs, release 0.2.0 had 2.7 to 3.1 ms for the sale key with the Java client, and 5.8 to 6.4 with plain reads. With the Java client, its nodes used 2.4 to 2.6 cores, against 2.9 to 3.4 now. About half of that [difference](cpu-time.md#why-a-sale-takes-a-quarter-more-than-in-020) pays for faster reads: nodes no longer [pace their polls](../docs/performance.md#poll-pacing) at this rate.
+
+### The standard mix
+
+† In three alternating runs of `standard` with `--warm-up-s 15 --duration-s 20`, read p99 in the worst region is 2.0 to 2.1 ms on 1.7 to 1.8 server cores. Release 72d2396 has 1.0 to 1.2 ms on 2.7 to 3.1.
+
+### Hot keys
+
+![Read latency, stale reads and write latency through a flash sale: with the hold (left), and without it at p = 0.999 (middle) and from the first replica (right)](flash-sale.png)
+
+`benchmarks/hot-keys/run.sh results` runs flash sales, repricing and readers that follow writers, at 200,000 reads/s and up to 1% loss. No read was stale. On 16 vCPUs of a busy machine, read p99 in
+the worst region and 10 s was 3.1 to 7.3 ms, after repeating two runs that had **34 and 53**. On an idle one, 20,000 writes/s on one key gave 1.4 to 1.7 ms.
+
+### Faults
+
+| Scenario | Read p99 of that node's keys, ms (limit) | Of other keys (limit 10) |
+|---|---|---|
+| `freeze`: `c0` for 8 s | 65 (72) | 2.2 |
+| `sale-freeze`: at 1% loss, busy machine | **242** (72) in the worst 10 s | **25** in the worst 10 s |
+| `dead-node`: `a0`; `c1` | 15.4 (22); 69 (72) | 2.5 |
+| `catch-up` on 50 million writes in 57 s, 12 busy vCPUs | 70.1 (72) | 6.3; **31** in the worst 10 s |
+
+At twice the saturating load (`benchmarks/overload/run.sh`), goodput stayed at 93 to 95% of its peak, and **78%** on a busy machine. With flushes of 100 to 300 ms on all replicas, read p99 was 600 to 880 ms.
+
+### Bulk transfers
+
+| One shard | Result |
+|---|---|
+| Import of 20 million rows of about 216 bytes, in tmpfs: `benchmarks/import.sh /dev/shm/import 14000 20000000` | 565,000 and 671,000 rows/s |
+| † The same with 5 million rows, which is [22% slower than 9bc03b84](cost-of-fixes.md) | 384,000 to 410,000 rows/s |
+| With three replicas on one disk | 309,000 rows/s |
+| In tmpfs, beside 50,000 reads/s | 280,000 rows/s; read p99 4.9 ms |
+| † `export --since` of 10,000 changes, among 10,000 keys or 2 million, on 12 vCPUs | 0.9 to 1.1 s; all 2 million keys take 3.5 |
+| † Purge of 4.5 of 5 million rows, on 12 vCPUs: `benchmarks/purge.sh 5000000 10 0` | 129 s. The rows' disk space is then 1.14 times a fresh cluster's, cache use 1.06 and scan time 0.98. |
