@@ -89,6 +89,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [An independent check of the promises](promise-check.md)
 - [Updates and expiry in the promise check](update-promise-check.md)
 - [The last check of the promises](last-promise-check.md)
+- [The last check: seeds, scenarios and reproductions](last-check.md)
 - [Client TLS and roles](client-security.md)
 - [Named users](named-users.md)
 - [Rotating secrets](rotation.md)

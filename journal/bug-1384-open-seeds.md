@@ -1,9 +1,13 @@
 # Bug 1384: seeds that still fail
 
-**Open.** About one seed in 500 fails on the last commits. All but one are failed requests. None was traced to its end, so each cause below is a reading of the seed's faults and errors.
+**Open.** About one seed in 1,000 fails on the last commits; [the last check](last-check.md) has the counts. The first five rows are wrong answers, and the rest failed requests. None was traced to its end, so each cause below is a reading of the seed's faults and errors.
 
 | Seeds | What fails | Likely cause |
 |---|---|---|
+| **50044989** | A Java client's write ended with `UNKNOWN` at its deadline, and replaced another session's later, acknowledged write. | The shard's only voter had rebooted, and had served for 0.3 s. The two versions are 22 ms apart. The cause is unknown. |
+| **50044744** | A forwarded `GET` returned an older row than a `QUORUM` read in its region 0.2 ms before. | `hold_tokenless_reads` was off, and the region's clocks had stopped 0.8 s earlier. The cause is unknown. |
+| **50045371** | At a handoff, the destination reported a key as expired, and the source then returned its value. | The shards judge the deadline by different clocks. Their time led by over 3 s, and `max_hold_ms` was 20. |
+| **50047817** | A quorum read returned a value 73 ms after its deadline had passed by the check's lower bound. | The nodes' deadline clocks were 1.5 s apart, a second after the cluster's start. |
 | **50031432** | A read returned a value 34 ms after its final deadline; the check allows 31 ms. | The shard's time led by 0.7 s after restarts, and `max_hold_ms` was 20. A final deadline follows the shard's time, as in [bug 1301](bug-1301-clock-step-expires-final-rows-early.md), where it comes early. |
 | **50000549**, 50006176, 50015106, 50023093, 50030557, 50032316 | 1 to 9% of the requests fail, first with `BUSY`. | In the first, 1,271 writes arrive within 7 ms just as a link is cut, at round trips of up to 235 ms. Write pacing admits too few for that path. |
 | **773**, 50004786, 50004966, 50018302, 50018931, 50033507 | 1 to 4% fail, first updates with `UNAVAILABLE` or `UNKNOWN`. | 250 updates/s of a few keys leave a backlog that outlasts a fault or a move by more than the second that the check allows. Seed 773 has two voters, 3% loss and a stream buffer of 105 KB. |
@@ -12,6 +16,8 @@
 | **50012248**, 50032626 | A write with `LOCAL` gets "the disk is stalled". | In the first, the disk's fault had ended 0.7 s earlier, but a flush could still take its 0.9 s. The check may be too strict. |
 | **50033945** | A read gets `BUSY too many reads need the disk`. | Its node was shut down 2 ms after it was sent, so the error may only be misnamed. |
 | **50033651** | An import stops and says that a shard was erased during its job. | The simulation had erased none then; it had moved slots, and replaced one voter's disk. The import loses nothing, but asks for `--restart`. |
+
+These were not looked at: 50030578, 50039152 and 50045360 (failed updates), 50037461 and 50046672 (unexpected errors), 50046477 (a Java client did not reconnect in time).
 
 Seed 773 is among the default seeds, so `./currant simulate` exits with 1. `run-planted-bugs` takes any failing seed for a catch, so its verdict is unreliable for a bug that needs hundreds of seeds.
 
