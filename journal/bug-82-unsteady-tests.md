@@ -124,3 +124,7 @@ Two whole runs beside other work failed these, once each. None was traced or cha
 | `UpdateCommandsTest.pipelinesInThreeRegionsSellEachUnitOnce` | `UNKNOWN BEFORE has passed` | A forwarded update outlasted its deadline. |
 | `EarlierExportTest.onlyEarlierToolsAreRefusedRowsWithAttributes` | `the disk is too slow for the request's deadline` | A starved log thread looks like a slow disk. |
 | `CommandsTest.writeOvertakesPacedBulkWritesExceptOfItsOwnKeyAndConnection` | The ordinary write got the higher version | A starved node parses bulk writes more slowly than it paces them, so none waits to be overtaken. |
+
+## A failure on quiet cores
+`ReplaceNodeEndToEndTest.replacesFrozenNodeUnderLoadAndKeepsItOut` failed in one of five whole runs, at 2f1742fd, with nothing else heavy on the machine. The run before it passed with the same product code.
+The new voter served, but acknowledged no write for two minutes. So region `c`'s client sent its writes elsewhere, or none. That may be a bug in the client's routing and not in the test; it is not traced.
