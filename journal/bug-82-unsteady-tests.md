@@ -126,5 +126,5 @@ Two whole runs beside other work failed these, once each. None was traced or cha
 | `CommandsTest.writeOvertakesPacedBulkWritesExceptOfItsOwnKeyAndConnection` | The ordinary write got the higher version | A starved node parses bulk writes more slowly than it paces them, so none waits to be overtaken. |
 
 ## A failure on quiet cores
-`ReplaceNodeEndToEndTest.replacesFrozenNodeUnderLoadAndKeepsItOut` failed in one of five whole runs, at 2f1742fd, with nothing else heavy on the machine. The run before it passed with the same product code.
+`ReplaceNodeEndToEndTest.replacesFrozenNodeUnderLoadAndKeepsItOut` failed in the last two of six whole runs, at 2f1742fd and 67821767, with nothing else heavy on the machine. The run before them passed, beside other load, with the same product code.
 The new voter served, but acknowledged no write for two minutes. So region `c`'s client sent its writes elsewhere, or none. That may be a bug in the client's routing and not in the test; it is not traced.
