@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.currant</groupId>
   <artifactId>currant</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Currant</name>
   <description>A leaderless key-value store that serves reads at a stated confidence.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.currant</groupId>
     <artifactId>currant</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>currant-admin</artifactId>
   <description>The operator's commands: configuration, status, node replacement and resharding.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.currant</groupId>
     <artifactId>currant</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>currant-core</artifactId>
   <description>The deterministic replica: replication, the read gate and the estimator.</description>

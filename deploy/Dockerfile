@@ -1,5 +1,5 @@
 # Build in the unpacked archive of `./currant dist`; see docs/containers.md:
-#   docker build --file deploy/Dockerfile --tag currant:0.3.0 .
+#   docker build --file deploy/Dockerfile --tag currant:0.4.0 .
 FROM docker.io/library/eclipse-temurin:25-jdk-noble
 
 RUN groupadd --gid 10001 currant \

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.currant</groupId>
     <artifactId>currant</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>currant-storage</artifactId>
   <description>The log, the row cache, RocksDB and bulk catch-up.</description>

@@ -29,7 +29,7 @@
         <dependency>
           <groupId>dev.currant</groupId>
           <artifactId>currant-client</artifactId>
-          <version>0.3.0</version>
+          <version>0.4.0</version>
         </dependency>
       </dependencies>
     </profile>

@@ -76,6 +76,11 @@ class EarlierReleaseEndToEndTest {
               status ->
                   status.info().get("generation").startsWith("0000000000000001-")
                       != commit.equals("e624171c"));
+      Path topologyFile = directory.resolve("cluster/topology.json");
+      CommandResult.runCommand(
+              "cluster", "add-reading-region", "x", "--hosts=127.0.0.1", "--topology", topologyFile)
+          .assertFailure("needs feature level 2");
+      assertThat(topologyFile).content().doesNotContain("reading_regions");
       assertThat(cluster.runCommand("finalize-upgrade").assertSuccess()).contains("now use");
 
       cluster.runCommand("reshard", "--shards=1").assertSuccess();

@@ -95,11 +95,6 @@ class PreviousReleaseEndToEndTest {
 
     restartNodes(null, "a0", "b0");
     assertThat(cluster.runCommand("status").assertSuccess()).contains("finalize-upgrade");
-    Path topologyFile = local.getDirectory().resolve("topology.json");
-    CommandResult.runCommand(
-            "cluster", "add-reading-region", "x", "--hosts=127.0.0.1", "--topology", topologyFile)
-        .assertFailure("needs feature level 2");
-    assertThat(topologyFile).content().doesNotContain("reading_regions");
     assertThat(cluster.runCommand("finalize-upgrade").assertSuccess()).contains("now use");
     local.stopNode("a0");
     LocalCluster.selectRelease(local.getDirectory(), previousLibrary);

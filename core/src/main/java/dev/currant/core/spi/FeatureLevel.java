@@ -16,8 +16,10 @@ public final class FeatureLevel {
 
   public static final int RELEASE_0_3 = 2;
 
+  public static final int RELEASE_0_4 = 3;
+
   /** The level of this release. */
-  public static final int NEWEST = RELEASE_0_3;
+  public static final int NEWEST = RELEASE_0_4;
 
   /** The node's disk and process. Its methods are called on any thread, and must not block. */
   public interface Store {

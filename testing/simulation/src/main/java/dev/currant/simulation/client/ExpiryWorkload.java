@@ -82,7 +82,7 @@ public final class ExpiryWorkload {
 
   /** The server, which these clients bypass, refuses a TTL until an upgrade is finalized. */
   private void sendWrite(int keyIndex) {
-    if (scenario.finalizationNanos != Long.MAX_VALUE) {
+    if (!scenario.startsFinalized()) {
       return;
     }
     Call call = new Call(clients, true, keyIndex, drawRegionIndex());

@@ -174,15 +174,17 @@ public final class Scenario {
     }
   }
 
+  /** Returns whether the cluster starts with the feature level of atomic updates. */
   public boolean startsFinalized() {
-    return initialFeatureLevel == FeatureLevel.NEWEST;
+    return initialFeatureLevel >= FeatureLevel.RELEASE_0_3;
   }
 
-  /** Starts some runs at the previous feature level, and finalizes during their traffic. */
+  /** Starts some runs at an earlier feature level, and finalizes during their traffic. */
   void drawUpgrade(RandomChoices choices) {
     if (choices.drawBoolean(UPGRADE_PROBABILITY)) {
-      initialFeatureLevel = FeatureLevel.NEWEST - 1;
       finalizationNanos = choices.drawLong(0, Math.max(getTrafficEndNanos(), getFaultsEndNanos()));
+      // The level takes no draw of its own, so a new level changes no other choice of a seed.
+      initialFeatureLevel = 1 + (int) (finalizationNanos % (FeatureLevel.NEWEST - 1));
     }
   }
 
@@ -343,6 +345,7 @@ public final class Scenario {
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
 
     if (finalizationNanos != Long.MAX_VALUE) {
+      lines.add("initialFeatureLevel=" + initialFeatureLevel);
       lines.add("finalizationNanos=" + finalizationNanos);
     }
 
