@@ -93,7 +93,12 @@ final class NamedUserTest {
         }
         for (String command : WRITE_COMMANDS.split(",", -1)) {
           assertRefused(client, command, stockKey);
-          assertThat("" + runCommand(client, command, "price:1", "a b")).doesNotContain("NOPERM");
+          String reply = "" + runCommand(client, command, "price:1", "a b");
+          if (command.startsWith("UPDATEGROUP")) {
+            assertThat(reply).startsWith("-NOPERM only another node");
+          } else {
+            assertThat(reply).doesNotContain("NOPERM");
+          }
           testedNames.add(command.split(" ", 2)[0]);
         }
       }
@@ -106,6 +111,18 @@ final class NamedUserTest {
                   .filter(entry -> !entry.get(3).equals(0L))
                   .map(entry -> ((String) entry.getFirst()).toUpperCase(Locale.ROOT)))
           .containsExactlyInAnyOrderElementsOf(testedNames);
+    }
+  }
+
+  @Test
+  void administratorCannotSendTheCommandsOfNodes() throws Exception {
+    try (TestClient client = connectUser("a0", "operator")) {
+      for (String command : List.of("UPDATEGROUP price:1 1 x", "CANCELWRITE 1")) {
+        assertThat(client.getText(command.split(" ", -1))).startsWith("-NOPERM only another node");
+      }
+      // The node forwards this update with UPDATEGROUP.
+      assertThat(client.runCommand("HSET", cluster.findKey("forwarded", 1), "field", "value"))
+          .isEqualTo(1L);
     }
   }
 

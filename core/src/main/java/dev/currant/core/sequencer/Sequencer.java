@@ -16,6 +16,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.ConfirmationRecord;
+import dev.currant.core.wire.OutcomeRecord;
 import dev.currant.core.wire.ReceiptRecord;
 import dev.currant.core.wire.SequencerStatus;
 import dev.currant.protocol.ErrorCode;
@@ -95,7 +96,16 @@ public final class Sequencer {
   }
 
   public void receiveAttempt(Peer sender, AttemptRecord record, long nowNanos) {
-    addAttempt(getSender(sender).createAttempt(record, nowNanos));
+    try {
+      addAttempt(getSender(sender).createAttempt(record, nowNanos));
+    } catch (IllegalArgumentException invalidUpdate) {
+      sender.appendRecord(
+          OutcomeRecord.createFailure(
+              record.attemptId(),
+              OutcomeRecord.Kind.REFUSED,
+              /* version= */ 0,
+              String.valueOf(invalidUpdate.getMessage())));
+    }
   }
 
   public void receiveConfirmation(Peer sender, ConfirmationRecord record, long nowNanos) {

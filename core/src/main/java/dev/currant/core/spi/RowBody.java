@@ -14,18 +14,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBody {
   public static final int PLAIN_TOMBSTONE = -1;
-  public static final int MAX_BYTES = RowHeader.MAX_BYTES + Limits.MAX_VALUE_BYTES;
+
+  /** Release 0.3.0 let a result's value use the room of the header fields that it lacked. */
+  private static final int MAX_RESULT_VALUE_BYTES =
+      Limits.MAX_VALUE_BYTES + RowHeader.MAX_BYTES - 1;
+
+  public static final int MAX_BYTES = RowHeader.MAX_BYTES + MAX_RESULT_VALUE_BYTES;
 
   private static final int HAS_HEADER = 1 << 30;
 
   private RowBody() {}
 
-  /** {@code valueLength} is {@link Row#NO_VALUE} for a tombstone. */
+  /**
+   * {@code valueLength} is {@link Row#NO_VALUE} for a tombstone. Every encoder calls this first, so
+   * that no file or stream gets a row that {@link #readEntry} refuses.
+   *
+   * @throws IllegalArgumentException if the value is too long
+   */
   public static int computeDescriptor(int valueLength, RowAttributes attributes) {
+    checkValueLength(valueLength, attributes);
     return attributes.isPlain()
         ? valueLength
         : describeBodyWithHeader(
             RowHeader.computeSize(RowHeader.computeFlags(attributes)) + Math.max(0, valueLength));
+  }
+
+  private static void checkValueLength(int valueLength, RowAttributes attributes) {
+    if (valueLength > (attributes.isResult() ? MAX_RESULT_VALUE_BYTES : Limits.MAX_VALUE_BYTES)) {
+      throw new IllegalArgumentException(
+          "the row's value has %d bytes; the limit is %d"
+              .formatted(valueLength, Limits.MAX_VALUE_BYTES));
+    }
   }
 
   public static int computeDescriptor(Entry entry) {
@@ -65,6 +84,34 @@ public final class RowBody {
     }
   }
 
+  /**
+   * Returns whether the body at the position of {@code source} is a result whose value is too long.
+   * Release 0.3.0 could store one, but neither read nor replicate it.
+   */
+  public static boolean isOversizedResult(int descriptor, ByteBuffer source) {
+    int bodyBytes = getSize(descriptor);
+    if (!hasHeader(descriptor)
+        || bodyBytes <= MAX_RESULT_VALUE_BYTES
+        || bodyBytes > source.remaining()) {
+      return false;
+    }
+    int flags = Byte.toUnsignedInt(source.get(source.position()));
+    return (flags & RowHeader.RESULT) != 0
+        && bodyBytes - RowHeader.computeSize(flags) > MAX_RESULT_VALUE_BYTES;
+  }
+
+  /**
+   * As {@link #readEntry}, for a body from a disk. An {@linkplain #isOversizedResult oversized
+   * result} is read as a delete.
+   */
+  public static Entry readStoredEntry(byte[] key, long version, int descriptor, ByteBuffer source) {
+    if (!isOversizedResult(descriptor, source)) {
+      return readEntry(key, version, descriptor, source);
+    }
+    source.position(source.position() + getSize(descriptor));
+    return new Entry(key, null, version, RowAttributes.NONE.withResult(true));
+  }
+
   /** Consumes a body. Throws {@link IllegalArgumentException} if it is invalid or incomplete. */
   public static Entry readEntry(byte[] key, long version, int descriptor, ByteBuffer source) {
     return readEntry(key, Slots.computeSlot(key), version, descriptor, source);
@@ -89,6 +136,7 @@ public final class RowBody {
               ? Row.NO_VALUE
               : getSize(descriptor) - RowHeader.computeSize(flags);
     }
+    checkValueLength(valueLength, attributes);
     byte @Nullable [] value = null;
     if (valueLength != Row.NO_VALUE) {
       value = new byte[valueLength];

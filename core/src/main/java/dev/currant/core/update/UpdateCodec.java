@@ -1,5 +1,6 @@
 package dev.currant.core.update;
 
+import dev.currant.protocol.Limits;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -130,7 +131,7 @@ public final class UpdateCodec {
     return switch (type) {
       case REPLACE ->
           new Update.Replace(
-              getNullableArray(),
+              getNewValue(),
               CONDITIONS.get(buffer.get()),
               getNullableArray(),
               getBoolean(),
@@ -151,6 +152,16 @@ public final class UpdateCodec {
       case DELETE_FIELDS -> new Update.DeleteFields(getList(this::getArray));
       default -> throw new IllegalArgumentException("unknown update type " + type);
     };
+  }
+
+  private byte @Nullable [] getNewValue() {
+    byte[] value = getNullableArray();
+    if (value != null && value.length > Limits.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "the value has %d bytes; the limit is %d"
+              .formatted(value.length, Limits.MAX_VALUE_BYTES));
+    }
+    return value;
   }
 
   private UpdateReply getReply(List<byte[]> values) {

@@ -111,6 +111,25 @@ class UpdateEvaluatorTest {
   }
 
   @Test
+  void codecRejectsAValueAboveTheLimit() {
+    byte[] valid = UpdateCodec.encodeUpdates(List.of(createReplace("", ANY_VERSION, NO_SEQUENCE)));
+    int lengthOffset = Integer.BYTES + 1;
+    int valueOffset = lengthOffset + Integer.BYTES;
+    int valueBytes = Limits.MAX_VALUE_BYTES + 1;
+    ByteBuffer oversized =
+        ByteBuffer.allocate(valid.length + valueBytes)
+            .put(valid, 0, lengthOffset)
+            .putInt(valueBytes)
+            .put(new byte[valueBytes])
+            .put(valid, valueOffset, valid.length - valueOffset)
+            .flip();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> UpdateCodec.decodeUpdates(oversized))
+        .withMessageContaining("the value has 1048577 bytes");
+  }
+
+  @Test
   void codecEncodesSharedReplyValueOnce() {
     List<UpdateReply> replies =
         Collections.nCopies(10, new UpdateReply(8, Status.SKIPPED, -3, new byte[1000]));

@@ -221,6 +221,9 @@ public final class CommandExecutor {
     if (session.getUser().keys() != null) {
       Permissions.requireKeys(session.getUser(), type, arguments);
     }
+    if (type == CommandType.UPDATEGROUP || type == CommandType.CANCELWRITE) {
+      Permissions.requireNodeLogin(type, session.connection.getAuthentication().getLogin());
+    }
     if (type.access == CommandType.Access.WRITE
         && (draining || session.redirectQuota.hasRedirected())) {
       keyCommands.observeRefusedWrite(session, type);

@@ -4,6 +4,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.security.KeyPermissions;
+import dev.currant.server.security.Login;
 import dev.currant.server.security.Role;
 import dev.currant.server.security.User;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,17 @@ final class Permissions {
   static void requireRole(User user, Role requiredRole) {
     if (!user.role().includesRole(requiredRole)) {
       throw createRoleError(user.role(), requiredRole);
+    }
+  }
+
+  /**
+   * Refuses a command that only nodes send if {@code login} is a client's. A node without passwords
+   * cannot tell the two apart.
+   */
+  static void requireNodeLogin(CommandType type, @Nullable Login login) {
+    if (login instanceof Login.PasswordLogin) {
+      throw new CommandException(
+          ErrorCode.NOPERM, "only another node of the cluster may send " + type);
     }
   }
 

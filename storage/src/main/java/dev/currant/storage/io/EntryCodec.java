@@ -79,6 +79,25 @@ public final class EntryCodec {
     return entries;
   }
 
+  /**
+   * As {@link #readEntries}, without the {@linkplain RowBody#isOversizedResult oversized results}.
+   * No other voter has voted for one, so its key keeps the previous row.
+   */
+  public static List<Entry> readPendingEntries(ByteBuffer source) throws CorruptDataException {
+    List<Entry> entries = new ArrayList<>();
+    while (source.hasRemaining()) {
+      int startOffset = source.position();
+      Entry entry = readEntry(source);
+      int descriptor = source.getInt(startOffset + Short.BYTES);
+      int bodyBytes = RowBody.getSize(descriptor);
+      if (!RowBody.isOversizedResult(
+          descriptor, source.slice(source.position() - bodyBytes, bodyBytes))) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
   public static Entry readEntry(ByteBuffer source) throws CorruptDataException {
     if (source.remaining() < HEADER_BYTES) {
       throw new CorruptDataException("entry header has only " + source.remaining() + " bytes");
@@ -100,7 +119,7 @@ public final class EntryCodec {
     try {
       return isReservation
           ? Entry.createReservation(key, version)
-          : RowBody.readEntry(key, version, descriptor, source);
+          : RowBody.readStoredEntry(key, version, descriptor, source);
     } catch (IllegalArgumentException error) {
       throw new CorruptDataException("entry is invalid: " + error.getMessage());
     }

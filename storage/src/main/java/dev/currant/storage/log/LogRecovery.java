@@ -6,6 +6,7 @@ import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
+import dev.currant.storage.io.CorruptDataException;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.rows.CachedRowStore;
@@ -68,6 +69,10 @@ public final class LogRecovery {
     }
   }
 
+  private interface EntryDecoder {
+    List<Entry> decodeEntries(ByteBuffer source) throws CorruptDataException;
+  }
+
   private record EntryId(ByteBuffer key, long version, boolean isReservation) {
     EntryId(Entry entry) {
       this(ByteBuffer.wrap(entry.getKey()), entry.getVersion(), entry.isReservation());
@@ -91,6 +96,9 @@ public final class LogRecovery {
   private final long maxPendingBytes;
   private long pendingBytes;
   private boolean omitsPendingEntries;
+
+  /** Describes an entry that has a valid checksum, but cannot be decoded. */
+  private @Nullable String decodingFailure;
 
   public LogRecovery(
       Path directory,
@@ -158,14 +166,17 @@ public final class LogRecovery {
 
     LogBatchHeader trustedBatch = scan.getLastBatchBeforeDamage();
     List<Entry> pendingEntries = replayLog(scan, checkpointClock, trustedBatch);
-    if (damage == null && omitsPendingEntries) {
-      damage = "its pending entries exceed the limit of " + maxPendingBytes + " bytes of heap";
+    if (damage == null && (decodingFailure != null || omitsPendingEntries)) {
+      damage =
+          decodingFailure != null
+              ? decodingFailure
+              : "its pending entries exceed the limit of " + maxPendingBytes + " bytes of heap";
       diskComplete = false;
       marker.recordClock(0);
     }
     long visibleThrough =
         Math.max(
-            lacksRows ? 0 : trustedBatch.visibleThrough(),
+            lacksRows || decodingFailure != null ? 0 : trustedBatch.visibleThrough(),
             database.readNumber(Metadata.CHECKPOINT_VISIBLE_THROUGH));
     long clock =
         Math.max(
@@ -287,12 +298,14 @@ public final class LogRecovery {
         for (LogRecord record; (record = reader.searchRecord(salt)) != null; ) {
           long clock = record.getHeader().clock();
           if (clock >= trustedBatch.oldestPendingClock()) {
-            for (Entry entry : EntryCodec.readEntries(record.getPendingEntries())) {
+            for (Entry entry :
+                decodeEntries(EntryCodec::readPendingEntries, record.getPendingEntries())) {
               addPendingEntry(entry, pendingEntries);
             }
           }
           if (clock >= firstClock) {
-            List<Entry> committedEntries = EntryCodec.readEntries(record.getCommittedEntries());
+            List<Entry> committedEntries =
+                decodeEntries(EntryCodec::readEntries, record.getCommittedEntries());
             removePendingEntries(committedEntries, pendingEntries);
             // The tombstone above an entry from before the checkpoint may have been purged.
             if (clock > checkpointClock) {
@@ -303,6 +316,16 @@ public final class LogRecovery {
       }
     }
     return List.copyOf(pendingEntries.values());
+  }
+
+  /** Returns no entries, and sets {@link #decodingFailure}, if any of them is invalid. */
+  private List<Entry> decodeEntries(EntryDecoder decoder, ByteBuffer source) {
+    try {
+      return decoder.decodeEntries(source);
+    } catch (CorruptDataException error) {
+      decodingFailure = "a record of the log cannot be decoded: " + error.getMessage();
+      return List.of();
+    }
   }
 
   /** Keeps the oldest entries. A replica logs its recovered votes before any other entry. */

@@ -114,7 +114,7 @@ public final class RowCodec {
         storedValue[Long.BYTES] == HEADER_MARKER
             ? RowBody.describeBodyWithHeader(bodyBytes)
             : bodyBytes;
-    return RowBody.readEntry(
+    return RowBody.readStoredEntry(
         key, version, descriptor, ByteBuffer.wrap(storedValue, BODY_OFFSET, bodyBytes));
   }
 
