@@ -1,8 +1,11 @@
 package dev.currant.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.PeerTls;
 import dev.currant.server.security.Rotation;
@@ -64,6 +67,56 @@ final class CredentialReloadTest {
 
       writeUsers("");
       assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void changeOfTheRoleKeepsTheKeyFilterOfLeases() throws Exception {
+    writeUsers("demoted read-write keys=price:*");
+    String readableKey = cluster.findKey("price:", 0);
+    try (TestClient client = connectUser("a0", "demoted", "demoted");
+        TestClient admin = connectUser("a0", "default", "admin")) {
+      writeUsers("demoted read-only keys=price:*");
+      TestCluster.waitUntil(
+          "the role has changed", () -> client.getText("CSET", "x", "v").contains("role"));
+
+      client.getList("LEASE");
+      for (String key : List.of(cluster.findKey("stock:", 0), readableKey)) {
+        admin.getList("CSET", key, "v", "DEADLINE", "20000");
+      }
+      StringBuilder hashes = new StringBuilder();
+      TestCluster.waitUntil(
+          "a change is listed", () -> !hashes.append(client.getList("LEASE").get(3)).isEmpty());
+      assertThat(hashes.toString().getBytes(ISO_8859_1))
+          .isEqualTo(
+              LeaseGrant.encodeHashes(
+                  new long[] {LeaseGrant.hashKey(readableKey.getBytes(UTF_8))}));
+    }
+  }
+
+  @Test
+  void overwrittenPasswordRevokesBothPasswordsOfARotation() throws Exception {
+    writeUsers("leaked read-only");
+    Path file = directory.resolve("leaked.password");
+    Rotation rotation = Rotation.openRotation(file);
+    List<String> leakedPasswords = Files.readAllLines(rotation.addSecret().getFirst());
+    try (TestClient attacker = connectUser("a0", "leaked", "leaked");
+        TestClient admin = connectUser("a1", "default", "admin");
+        TestClient client = cluster.connectTo("a0")) {
+      awaitReload(admin);
+      Files.writeString(file, "0123456789abcdef".repeat(4));
+      awaitReload(admin);
+
+      assertThat(leakedPasswords)
+          .hasSize(2)
+          .allSatisfy(
+              password ->
+                  assertThat(client.getText("AUTH", "leaked", password)).startsWith("-WRONGPASS "));
+      assertThatThrownBy(attacker::readReply).isInstanceOf(EOFException.class);
+      assertThatThrownBy(rotation::switchSecret).hasMessageContaining("'add' first");
+      assertThat(Files.readAllLines(rotation.addSecret().getFirst()))
+          .doesNotContainAnyElementsOf(leakedPasswords);
+      awaitReload(admin);
     }
   }
 

@@ -3,8 +3,10 @@ package dev.currant.server.command;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.CredentialStore;
+import dev.currant.server.security.KeyPermissions;
 import dev.currant.server.security.Login;
 import dev.currant.server.security.User;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Applies changed credentials to the open connections of one I/O thread. */
@@ -41,13 +43,23 @@ public final class SessionRevalidator {
     User user = login.findUser(store.getCredentials());
     if (user == null) {
       session.connection.revokeAccess();
-    } else if (haveLeasesExpired
-        || session.leaseCursor.keyFilter == null
-        || user.equals(session.getUser())) {
+      return;
+    }
+    KeyPermissions oldKeys = session.getUser().keys();
+    KeyPermissions newKeys = user.keys();
+    if (haveLeasesExpired) {
+      session.setUser(user, login);
+      // The patterns may have changed back, and setUser then keeps the filter of the transition.
+      session.restartLeases(newKeys == null ? null : newKeys::canReadKeyWithPrefix);
+    } else if (oldKeys == null || Objects.equals(oldKeys, newKeys)) {
       session.setUser(user, login);
     } else {
       // An earlier grant must not cover a newly readable key, which it could not have excluded.
-      session.restartLeases((_, _, _) -> true);
+      session.restartLeases(
+          (buffer, startIndex, endIndex) ->
+              newKeys == null
+                  || newKeys.canReadKeyWithPrefix(buffer, startIndex, endIndex)
+                  || oldKeys.canReadKeyWithPrefix(buffer, startIndex, endIndex));
       var _ =
           thread
               .getEventLoop()
