@@ -9,8 +9,11 @@ public final class KeyOrder {
   final AbandonmentDetector abandonmentDetector;
   final KeyLanes untaggedLanes;
 
-  /** The sender of tagged {@code LOCAL} writes relies on their order too, unless they are bulk. */
+  /** The sender of tagged {@code LOCAL} writes relies on their order too. */
   final KeyLanes localWriteLanes;
+
+  /** As {@link #localWriteLanes}, for bulk writes, whose pacing must delay no other write. */
+  final KeyLanes localBulkWriteLanes;
 
   private final Dispatcher dispatcher;
   private boolean hasForeignSlot;
@@ -23,6 +26,7 @@ public final class KeyOrder {
     this.dispatcher = dispatcher;
     this.untaggedLanes = new KeyLanes(dispatcher);
     this.localWriteLanes = new KeyLanes(dispatcher);
+    this.localBulkWriteLanes = new KeyLanes(dispatcher);
   }
 
   /** Returns true if a read of the key must follow an unfinished operation. */

@@ -220,8 +220,10 @@ abstract class KeyRequest extends PendingReply {
     } else if (settings.options.requestId != 0) {
       // Its sender may repeat the update at another node, and so orders it by itself.
       return null;
-    } else if (settings.local && !settings.options.bulk && !isRead()) {
-      return connectionOrder.localWriteLanes;
+    } else if (settings.local && !isRead()) {
+      return settings.options.bulk
+          ? connectionOrder.localBulkWriteLanes
+          : connectionOrder.localWriteLanes;
     }
     return needsOrder() ? new KeyLanes(dispatcher) : null;
   }

@@ -6,7 +6,12 @@ sealed interface WriteRoute {
   boolean keepsOrder();
 
   /** To the local replica, which queues bulk writes apart from the others. */
-  record Local(LocalReplicaView replica, boolean keepsOrder) implements WriteRoute {}
+  record Local(LocalReplicaView replica, boolean isBulk) implements WriteRoute {
+    @Override
+    public boolean keepsOrder() {
+      return true;
+    }
+  }
 
   /** To another node. Only the link to the region's voter keeps the order. */
   record Forwarded(int shardIndex, boolean keepsOrder) implements WriteRoute {}

@@ -56,12 +56,14 @@ final class WriteRouter {
     RequestSettings settings = write.request.settings;
     LocalReplicaView replica = shard.getServingView();
     int ownerIndex = shard.getShardIndex(write.slot);
+    // The next node orders bulk writes only among themselves, and only an untagged lane has both.
+    boolean keepsForwardedOrder = settings.local && (settings.tagged || !settings.options.bulk);
     return replica != null
             && ownerIndex == shard.getIndex()
             && write.refusal == null
             && !prefersPeer(settings, replica)
-        ? new WriteRoute.Local(replica, !settings.options.bulk)
-        : new WriteRoute.Forwarded(ownerIndex, settings.local && !settings.options.bulk);
+        ? new WriteRoute.Local(replica, settings.options.bulk)
+        : new WriteRoute.Forwarded(ownerIndex, keepsForwardedOrder);
   }
 
   /**
