@@ -55,19 +55,26 @@ public final class WriteFence {
 
   /** Records that a serving replica read {@code shardClock} between the two times. */
   public void recordProbe(long sentNanos, long receivedNanos, long shardClock) {
-    // A delayed reply lowers the estimate only as far as it contradicts it.
-    long highestClock = shardClock + (receivedNanos - sentNanos);
-    sampleClock =
-        hasSample
-            ? Math.max(shardClock, Math.min(highestClock, convertToShardClock(receivedNanos)))
-            : shardClock;
+    // A delayed reply keeps the estimate. One that contradicts it shows that the shard's clock has
+    // lost time, and then only the reply's own clock is a lower bound.
+    long estimatedClock = convertToShardClock(receivedNanos);
+    boolean keepsEstimate = hasSample && estimatedClock <= shardClock + (receivedNanos - sentNanos);
+    sampleClock = keepsEstimate ? Math.max(shardClock, estimatedClock) : shardClock;
     long elapsedNanos = receivedNanos - sampleNanos;
     long slewedClock = slewedSampleClock + elapsedNanos - elapsedNanos / SLEW_DIVISOR;
-    slewedSampleClock =
-        hasSample ? Math.max(shardClock, Math.min(highestClock, slewedClock)) : shardClock;
+    slewedSampleClock = keepsEstimate ? Math.max(shardClock, slewedClock) : shardClock;
     sampleNanos = receivedNanos;
     hasSample = true;
     sampleHealthy = true;
+  }
+
+  /**
+   * Call it before the first sample of a voter that may have restarted. The shard's clock can lose
+   * time in an outage, and no reply contradicts a loss of less than its round trip.
+   */
+  public void discardSamples() {
+    hasSample = false;
+    sampleHealthy = false;
   }
 
   /**

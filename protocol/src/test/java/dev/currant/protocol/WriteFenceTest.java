@@ -28,6 +28,16 @@ final class WriteFenceTest {
     assertThat(fence.computeBeforeClock(2 * SECOND, 2 * SECOND)).isEqualTo(OFFSET);
   }
 
+  /** Bug 1505. */
+  @Test
+  void slowReplyThatShowsALossOfTimeLeavesALowerBound() {
+    fence.recordProbe(0, 0, OFFSET + 60 * SECOND);
+    fence.recordProbe(SECOND, SECOND + 100 * MILLISECOND, OFFSET);
+    long nowNanos = SECOND + 100 * MILLISECOND;
+    assertThat(fence.computeBeforeClock(nowNanos, nowNanos)).isEqualTo(OFFSET);
+    assertThat(fence.computeSlewedExpiryNanos(OFFSET)).isEqualTo(nowNanos);
+  }
+
   @Test
   void degradedReplicaReplacesNoRecentSampleOfAHealthyOne() {
     fence.recordHealthReply(0, 0, OFFSET + 60 * SECOND, false);

@@ -202,10 +202,17 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
   /**
    * Takes the shard's clock from the reply of {@code target} to a probe that was sent after {@code
    * sentNanos}.
+   *
+   * @param wasServing whether the previous reply on the same connection showed {@code target} as
+   *     serving
    */
-  public void recordHealthReply(T target, HealthReply reply, long sentNanos, long nowNanos) {
+  public void recordHealthReply(
+      T target, HealthReply reply, boolean wasServing, long sentNanos, long nowNanos) {
     if (!target.isVoter() || reply.shardClock().isEmpty()) {
       return;
+    }
+    if (!wasServing) {
+      writeFence.discardSamples();
     }
     writeFence.recordHealthReply(
         sentNanos, nowNanos, reply.shardClock().getAsLong(), reply.state() == HealthState.DEGRADED);

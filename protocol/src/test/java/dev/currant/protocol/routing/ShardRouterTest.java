@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.HealthState;
 import dev.currant.protocol.WriteFence;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class ShardRouterTest {
   private static final long TIMEOUT_NANOS = 1000 * NANOS_PER_MILLI;
@@ -103,6 +106,23 @@ final class ShardRouterTest {
     assertThat(attempts).containsExactly("first at voter", "second at voter");
   }
 
+  /** Bug 1505. The shard's clock has lost 30 ms, and the probe took 70 ms. */
+  @ParameterizedTest
+  @EnumSource(names = {"READY", "DEGRADED"})
+  void firstReplyOfARestartedVoterReplacesTheClockEstimate(HealthState state) {
+    long sentNanos = nowNanos;
+    advanceTime(far.getRoundTripNanos());
+    long shardClock = nowNanos - (35 + 30) * NANOS_PER_MILLI;
+    router.recordHealthReply(
+        far,
+        HealthReply.parseText(state + " " + shardClock),
+        /* wasServing= */ false,
+        sentNanos,
+        nowNanos);
+
+    assertThat(fence.computeBeforeClock(nowNanos, nowNanos)).isEqualTo(shardClock);
+  }
+
   @Test
   void refusedWritesMoveInOrderWhateverTheOrderOfTheRefusals() {
     TestRequest first = startRequest("first");
@@ -142,7 +162,11 @@ final class ShardRouterTest {
 
   private void answerProbe(TestTarget target) {
     router.recordHealthReply(
-        target, HealthReply.parseText("READY " + nowNanos), nowNanos, nowNanos);
+        target,
+        HealthReply.parseText("READY " + nowNanos),
+        /* wasServing= */ true,
+        nowNanos,
+        nowNanos);
   }
 
   private void advanceTime(long durationNanos) {

@@ -71,8 +71,12 @@ final class Link implements Target {
     /** No request that was sent on {@code link} will get a reply. */
     void observeDisconnect(Link link);
 
-    /** {@code reply} is null if the target does not serve. */
-    void observeProbeReply(Link link, @Nullable HealthReply reply, long sentNanos, long nowNanos);
+    /**
+     * {@code reply} is null if the target does not serve. {@code wasServing} describes the previous
+     * reply on the same connection.
+     */
+    void observeProbeReply(
+        Link link, @Nullable HealthReply reply, boolean wasServing, long sentNanos, long nowNanos);
   }
 
   private static final long PROBE_ID = 0;
@@ -447,8 +451,9 @@ final class Link implements Target {
       hasTimedOut = false;
       HealthState state = report == null ? HealthState.LOADING : report.state();
       reportNanos = nowNanos;
+      boolean wasServing = detector.isServing();
       detector.recordProbeReply(nowNanos, state);
-      listener.observeProbeReply(Link.this, report, probeSentNanos, nowNanos);
+      listener.observeProbeReply(Link.this, report, wasServing, probeSentNanos, nowNanos);
     }
 
     @Override

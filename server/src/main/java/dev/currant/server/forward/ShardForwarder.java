@@ -235,10 +235,10 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
 
   @Override
   public void observeProbeReply(
-      Link link, @Nullable HealthReply reply, long sentNanos, long nowNanos) {
+      Link link, @Nullable HealthReply reply, boolean wasServing, long sentNanos, long nowNanos) {
     boolean healthChanged = updateHealth(nowNanos);
     if (reply != null) {
-      router.recordHealthReply(link, reply, sentNanos, nowNanos);
+      router.recordHealthReply(link, reply, wasServing, sentNanos, nowNanos);
     }
     if (healthChanged) {
       router.rerouteRequests(nowNanos);

@@ -36,8 +36,11 @@ public final class Connection {
     /** Handles a reply, which was decoded into {@code request} if {@code error} is null. */
     void handleReply(Request request, @Nullable CurrantException error, long nowNanos);
 
-    /** Handles the reply to a probe that was queued at {@code queuedNanos}. */
-    void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos);
+    /**
+     * Handles the reply to a probe that was queued at {@code queuedNanos}. {@code wasServing}
+     * describes the previous reply on this connection.
+     */
+    void handleHealthReply(HealthReply reply, boolean wasServing, long queuedNanos, long nowNanos);
 
     /**
      * Reports a send of requests, after which a busy connection holds them until {@code
@@ -333,7 +336,7 @@ public final class Connection {
       throw new ProtocolException("the clock in the HEALTH reply is not a decimal number");
     }
     moving = reply.moving();
-    listener.handleHealthReply(reply, probeQueuedNanos, nowNanos);
+    listener.handleHealthReply(reply, detector.isServing(), probeQueuedNanos, nowNanos);
     return reply.state();
   }
 

@@ -42,7 +42,8 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
     /** Applies a change of a node's health to the active requests. */
     void rerouteRequests();
 
-    void handleHealthReply(Node node, HealthReply reply, long queuedNanos, long nowNanos);
+    void handleHealthReply(
+        Node node, HealthReply reply, boolean wasServing, long queuedNanos, long nowNanos);
 
     /** Connects to the read replicas of the latest topology, and leaves the others. */
     void followTopology();
@@ -186,8 +187,9 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   }
 
   @Override
-  public void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos) {
-    owner.handleHealthReply(this, reply, queuedNanos, nowNanos);
+  public void handleHealthReply(
+      HealthReply reply, boolean wasServing, long queuedNanos, long nowNanos) {
+    owner.handleHealthReply(this, reply, wasServing, queuedNanos, nowNanos);
     reply.topologyVersion().ifPresent(this::reportTopologyVersion);
   }
 

@@ -286,8 +286,9 @@ public final class ShardDispatcher
   }
 
   @Override
-  public void handleHealthReply(Node node, HealthReply reply, long queuedNanos, long nowNanos) {
-    router.recordHealthReply(node, reply, queuedNanos, nowNanos);
+  public void handleHealthReply(
+      Node node, HealthReply reply, boolean wasServing, long queuedNanos, long nowNanos) {
+    router.recordHealthReply(node, reply, wasServing, queuedNanos, nowNanos);
   }
 
   @Override
