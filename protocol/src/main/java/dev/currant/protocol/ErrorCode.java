@@ -21,5 +21,16 @@ public enum ErrorCode {
   /** The command needs a string and the key has a hash, or the reverse. Nothing was done. */
   WRONGTYPE,
   /** The request is malformed or unsupported. */
-  ERR
+  ERR;
+
+  /**
+   * Returns whether a write with this error may have a version, or may have been evaluated against
+   * the key's row. An earlier write of the key must then not be sent again.
+   */
+  public boolean mayHaveReachedRow() {
+    return switch (this) {
+      case UNKNOWN, CONFLICT, WRONGTYPE, ERR -> true;
+      case DEADLINE, UNAVAILABLE, BUSY, NOAUTH, NOPERM, LOADING -> false;
+    };
+  }
 }

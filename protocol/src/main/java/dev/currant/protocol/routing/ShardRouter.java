@@ -249,7 +249,7 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
 
   /**
    * Returns whether {@code request} is a refused write that must fail, since a later one of its
-   * lane may have a version.
+   * lane may have reached the row.
    */
   public boolean isSuperseded(R request) {
     return request.lane != null && request.lane.isSuperseded(request);
@@ -321,7 +321,7 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
     timers.cancelTimer(request);
     if (request.lane != null) {
       writeOrder.removeWrite(
-          request, request.lane, errorCode == null || errorCode == ErrorCode.UNKNOWN);
+          request, request.lane, errorCode == null || errorCode.mayHaveReachedRow());
     }
   }
 

@@ -32,7 +32,7 @@ final class WriteOrder<R extends RoutedRequest<R>> {
     /** Every write that has an attempt or is abandoned. Refused ones are removed lazily. */
     private final TreeMap<Long, R> attemptedWrites = new TreeMap<>();
 
-    /** The highest finished write that has, or may have, a version. */
+    /** The highest finished write that may have a version, or was evaluated on the row. */
     private long highestStampedSequence;
 
     private long firstBlockedSequence = NO_SEQUENCE;
@@ -42,8 +42,8 @@ final class WriteOrder<R extends RoutedRequest<R>> {
     }
 
     /**
-     * Returns whether {@code write} was refused and must fail, since a later one may have a
-     * version.
+     * Returns whether {@code write} was refused and must fail, since a later one may have reached
+     * the row.
      */
     boolean isSuperseded(R write) {
       return write.attemptMask == 0 && write.sequence < highestStampedSequence;
@@ -123,11 +123,11 @@ final class WriteOrder<R extends RoutedRequest<R>> {
     lane.writesBySequence.put(write.sequence, write);
   }
 
-  void removeWrite(R write, Lane<R> lane, boolean mayHaveVersion) {
+  void removeWrite(R write, Lane<R> lane, boolean mayHaveReachedRow) {
     lane.writesBySequence.remove(write.sequence);
     lane.attemptedWrites.remove(write.sequence);
     lane.abandonedCount -= write.abandoned ? 1 : 0;
-    if (mayHaveVersion) {
+    if (mayHaveReachedRow) {
       lane.highestStampedSequence = Math.max(lane.highestStampedSequence, write.sequence);
     }
     if (--lane.activeCount == 0) {

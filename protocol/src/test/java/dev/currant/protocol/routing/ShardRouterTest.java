@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class ShardRouterTest {
@@ -104,6 +105,20 @@ final class ShardRouterTest {
     finishRequest(second, null);
     assertThat(router.isSuperseded(first)).isTrue();
     assertThat(attempts).containsExactly("first at voter", "second at voter");
+  }
+
+  /** Bug 1504. */
+  @ParameterizedTest
+  @CsvSource({"CONFLICT, true", "WRONGTYPE, true", "ERR, true", "BUSY, false", "NOPERM, false"})
+  void refusedWriteIsNotSentAgainAfterALaterUpdateWasEvaluated(
+      ErrorCode errorCode, boolean isEvaluated) {
+    TestRequest first = startRequest("first");
+    TestRequest second = startRequest("second");
+    refuseAttempt(first, voter);
+
+    finishRequest(second, errorCode);
+    assertThat(router.isSuperseded(first)).isEqualTo(isEvaluated);
+    assertThat(attempts.contains("first at near")).isEqualTo(!isEvaluated);
   }
 
   /** Bug 1505. The shard's clock has lost 30 ms, and the probe took 70 ms. */

@@ -57,7 +57,7 @@ final class KeyLane {
 
   private long lastSequence;
 
-  /** The sequence of the last write that was acknowledged or got {@code UNKNOWN}. */
+  /** The sequence of the last write that may have a version, or was evaluated on the row. */
   private long lastVersionedSequence;
 
   private boolean advancing;
@@ -104,7 +104,7 @@ final class KeyLane {
   void observeOutcome(Operation operation) {
     if (operation.write) {
       ErrorCode errorCode = operation.getOutcome().errorCode;
-      if (errorCode == null || errorCode == ErrorCode.UNKNOWN) {
+      if (errorCode == null || errorCode.mayHaveReachedRow()) {
         lastVersionedSequence = Math.max(lastVersionedSequence, operation.sequence);
       }
       if (operation.running) {
