@@ -16,6 +16,7 @@ public final class RespReader {
   }
 
   private static final int VERSION_DIGIT_COUNT = 16;
+  private static final int MAX_LONG_DIGIT_COUNT = 19;
 
   /** A decimal of up to this many digits and its power of ten are both exact in a double. */
   private static final int MAX_EXACT_DIGIT_COUNT = 15;
@@ -27,8 +28,8 @@ public final class RespReader {
   private int stringEnd;
 
   static long parseDigits(byte[] bytes, int start, int end) throws ProtocolException {
-    if (end <= start || end - start > 18) {
-      throw new ProtocolException("expected a number of 1 to 18 digits");
+    if (end <= start || end - start > MAX_LONG_DIGIT_COUNT) {
+      throw new ProtocolException("expected a number of 1 to 19 digits");
     }
     long number = 0;
     for (int index = start; index < end; index++) {
@@ -37,6 +38,10 @@ public final class RespReader {
         throw new ProtocolException("expected a decimal digit, found byte " + bytes[index]);
       }
       number = number * 10 + digit;
+    }
+    // 19 digits are below 2^64, so an overflow sets the sign bit.
+    if (number < 0) {
+      throw new ProtocolException("expected a number below 2^63");
     }
     return number;
   }
@@ -58,6 +63,7 @@ public final class RespReader {
     }
   }
 
+  /** Reads an integer from 0 to 2^63-1. */
   public long readInteger() throws ProtocolException {
     return readNumberLine(':');
   }
