@@ -4,6 +4,7 @@ import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.request.HandbackFence;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,9 +31,15 @@ final class HandbackMonitor {
 
   private void updateConfig(NodeConfig config) {
     Topology.Node node = config.getNode();
-    boolean hasReadReplica =
+    List<Topology.Node> readReplicas =
         config.getTopology().getPeers(node).values().stream()
-            .anyMatch(peer -> peer.isReadReplica() && peer.region().equals(node.region()));
+            .filter(Topology.Node::isReadReplica)
+            .toList();
+    if (!readReplicas.isEmpty()) {
+      services.handbackFence().recordReadReplica();
+    }
+    boolean hasReadReplica =
+        readReplicas.stream().anyMatch(peer -> peer.region().equals(node.region()));
     services
         .handbackFence()
         .setEnabled(hasReadReplica, services.isPreferred(), services.clock().getMonotonicNanos());

@@ -18,6 +18,7 @@ public final class HandbackFence {
   private volatile boolean enabled;
   private volatile boolean starting;
   private volatile long openUntilNanos;
+  private volatile boolean hasHadReadReplica;
 
   // Guarded by this.
   private long lastCheckNanos;
@@ -38,6 +39,16 @@ public final class HandbackFence {
 
   public boolean isEnabled() {
     return enabled;
+  }
+
+  /** Notes that the voter's shard has a read replica, in any region. */
+  public void recordReadReplica() {
+    hasHadReadReplica = true;
+  }
+
+  /** Stays true after a read replica's removal, since sessions keep its tokens. */
+  boolean hasHadReadReplica() {
+    return hasHadReadReplica;
   }
 
   /** Records a check that every I/O thread answered between the two times. */

@@ -261,7 +261,7 @@ public final class LocalShard {
     // A read replica has no entry of its own, but need not wait for its own earlier replies.
     // With one region, its replies raise only the voter's entry.
     settings.options.sessionClock =
-        isReadReplica || (isOnlyVoter && handbackFence.isEnabled())
+        isReadReplica || (isOnlyVoter && handbackFence.hasHadReadReplica())
             ? settings.token.getHighestRemoteClock()
             : settings.token.getHighestForeignClock(memberId);
     settings.options.senderPrefersVoter = settings.local;
