@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -52,7 +51,6 @@ final class DeleteCommand extends TextFileCommand {
               rows, WriteMode.DELETE, (isList ? "lines" : getFormat()) + " " + options, display);
     }
     printSummary("deleted", result);
-    checkInput("deleted", result.summary().rowCount(), display);
-    return ExitCode.OK;
+    return checkResult("deleted", result, display);
   }
 }

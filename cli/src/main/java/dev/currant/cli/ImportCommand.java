@@ -66,8 +66,7 @@ final class ImportCommand extends TextFileCommand {
                   repeatedKeys.replacedRowCount(),
                   String.join(", ", repeatedKeys.examples())));
     }
-    checkInput("imported", result.summary().rowCount(), display);
-    return ExitCode.OK;
+    return checkResult("imported", result, display);
   }
 
   private int compareRows(ReadOptions options, ProgressDisplay display)

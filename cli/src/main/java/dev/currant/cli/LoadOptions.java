@@ -2,6 +2,8 @@ package dev.currant.cli;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
+import dev.currant.client.CurrantException;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.JobInput;
@@ -14,11 +16,15 @@ import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that {@code import}, {@code delete} and {@code restore} share. */
 final class LoadOptions {
+  /** The command has finished, but has listed keys whose rows may never have been applied. */
+  static final int UNDECIDED_ROWS_EXIT_CODE = 3;
+
   @Option(
       names = "--rate",
       paramLabel = "ROWS",
@@ -93,15 +99,33 @@ final class LoadOptions {
     }
     printJobState(job, display);
     Importer.Options options =
-        new Importer.Options(mode, purgedKeyPolicy, maxRowsPerSecond, trustsRemovedShards);
+        new Importer.Options(
+            mode,
+            purgedKeyPolicy,
+            maxRowsPerSecond,
+            trustsRemovedShards,
+            createKeyPrinter(display));
     try {
       return new Importer(client, TransferRuntime.SYSTEM, job, options).importRows(reader);
     } catch (IOException exception) {
-      throw new IOException(
-          "%s. Run the same command again%s to resume."
-              .formatted(exception.getMessage(), restart ? ", without --restart," : ""),
-          exception);
+      if (exception.getCause() instanceof CurrantException refusal
+          && refusal.getReason() == ErrorReason.BACKFILL_AFTER_PURGE) {
+        throw exception;
+      }
+      throw addResumeAdvice(exception);
     }
+  }
+
+  IOException addResumeAdvice(IOException exception) {
+    return new IOException(
+        "%s. Run the same command again%s to resume."
+            .formatted(exception.getMessage(), restart ? ", without --restart," : ""),
+        exception);
+  }
+
+  /** Returns a listener for the keys whose rows may never have been applied. */
+  static Consumer<String> createKeyPrinter(ProgressDisplay display) {
+    return line -> display.printMessage("the key " + line);
   }
 
   /** A failure is only a warning: after an error, a rerun could find no record and start over. */

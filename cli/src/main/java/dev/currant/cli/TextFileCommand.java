@@ -1,6 +1,7 @@
 package dev.currant.cli;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.transfer.BackfillCheck;
 import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.JobInput;
@@ -8,6 +9,7 @@ import dev.currant.transfer.MidLineInputStream;
 import dev.currant.transfer.PeekingRowReader;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.RepeatedKeyFinder;
+import dev.currant.transfer.TransferRuntime;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.FileFormat;
 import dev.currant.transfer.format.Quoting;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,7 +61,10 @@ abstract class TextFileCommand implements Callable<Integer> {
   private @Nullable MidLineInputStream pipe;
 
   record LoadResult(
-      Importer.Summary summary, RepeatedKeyFinder.Report repeatedKeys, double elapsedSeconds) {}
+      Importer.Summary summary,
+      long undecidedRowCount,
+      RepeatedKeyFinder.Report repeatedKeys,
+      double elapsedSeconds) {}
 
   FileFormat getFormat() {
     return format == null ? FileFormat.inferFormat(file) : format;
@@ -78,8 +84,11 @@ abstract class TextFileCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     Path input = StandardStreams.resolveInput(file);
     try (CurrantClient client = connection.connectClient();
-        RepeatedKeyFinder reader = new RepeatedKeyFinder(rows, load.findDirectory())) {
-      PeekingRowReader peekingReader = new PeekingRowReader(reader);
+        RepeatedKeyFinder reader = new RepeatedKeyFinder(rows, load.findDirectory());
+        BackfillCheck backfillCheck =
+            mode == WriteMode.BACKFILL ? new BackfillCheck(reader, load.findDirectory()) : null) {
+      PeekingRowReader peekingReader =
+          new PeekingRowReader(backfillCheck == null ? reader : backfillCheck);
       JobInput jobInput =
           JobInput.describeInput(
               input,
@@ -87,13 +96,32 @@ abstract class TextFileCommand implements Callable<Integer> {
               mode + " " + interpretation + " from " + startOffset);
       ImportJob job = load.openJob(client, connection.getUserName(), jobInput);
       Importer.Summary summary = load.loadRows(client, mode, job, peekingReader, display);
+      long undecidedRowCount =
+          backfillCheck == null
+              ? summary.undecidedRowCount()
+              : checkBackfill(client, backfillCheck, summary, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
       // The producer may have died inside the last row. A rerun must then resume.
       boolean mayBeTruncated = pipe != null && pipe.isInsideLine() && display.getBadRowCount() > 0;
       if (!mayBeTruncated) {
         LoadOptions.finishJob(job, display);
       }
-      return new LoadResult(summary, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
+      return new LoadResult(
+          summary, undecidedRowCount, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
+    }
+  }
+
+  private long checkBackfill(
+      CurrantClient client, BackfillCheck check, Importer.Summary summary, ProgressDisplay display)
+      throws IOException, InterruptedException {
+    try {
+      return check.reportLostRows(
+          client,
+          TransferRuntime.SYSTEM,
+          summary.startBounds(),
+          LoadOptions.createKeyPrinter(display));
+    } catch (IOException exception) {
+      throw load.addResumeAdvice(exception);
     }
   }
 
@@ -131,6 +159,17 @@ abstract class TextFileCommand implements Callable<Integer> {
           "%d of them were left out by --purged-keys=skip; --compare-only lists their keys as missing%n",
           summary.skippedRowCount());
     }
+  }
+
+  /** Returns the exit code of a finished run. Throws if its input had bad rows. */
+  int checkResult(String verb, LoadResult result, ProgressDisplay display) {
+    if (result.undecidedRowCount() > 0) {
+      display.printMessage(
+          "currant: %d rows may not have been %s; this run or an interrupted one has listed their keys. Check and repair those keys. Do not run the command again for them: all other rows are done"
+              .formatted(result.undecidedRowCount(), verb));
+    }
+    checkInput(verb, result.summary().rowCount(), display);
+    return result.undecidedRowCount() > 0 ? LoadOptions.UNDECIDED_ROWS_EXIT_CODE : ExitCode.OK;
   }
 
   /** Warns of a file without rows, and throws if it had bad ones. */

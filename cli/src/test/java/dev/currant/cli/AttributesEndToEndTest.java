@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -186,6 +187,82 @@ class AttributesEndToEndTest {
     assertThat(summary.supersededRowCount()).isEqualTo(2);
   }
 
+  /** Bug 1501. The interrupted run sends at most its first two rows. */
+  @Test
+  void resumedImportReplacesOnlyTheUpdatesOfEarlierRows() throws Exception {
+    List<String> keys = List.of("sent", "plain", "hash", "offer", "sequenced", "new");
+    assertThatThrownBy(() -> importKeys(keys, /* interruptsSleep= */ true))
+        .isInstanceOf(InterruptedException.class);
+    TestCluster.waitUntil(() -> client.get("sent", OPTIONS).getValue() != null);
+    client.update("sent", Update.setExpiry(DISTANT_EXPIRY), OPTIONS);
+    client.update("hash", Update.incrementField("stock", -1), OPTIONS);
+    client.update("offer", Update.setExpiry(Expiry.NEVER), OPTIONS);
+    client.update("sequenced", Update.setWithSequence(1, new byte[0], Expiry.NEVER), OPTIONS);
+    client.update("new", Update.incrementValue(1), OPTIONS);
+
+    assertThat(importKeys(keys, /* interruptsSleep= */ false).undecidedRowCount()).isZero();
+
+    assertThat(scanRows())
+        .containsEntry("sent", "deadline=4000000000000 [118]")
+        .containsEntry("hash", " [118]")
+        .containsEntry("offer", " [118]")
+        .containsEntry("sequenced", "sequence=1 []")
+        .containsEntry("new", " [118]");
+  }
+
+  /** Bug 1506. */
+  @Test
+  void backfillNamesTheKeysThatUpdatesFoundMissing() throws IOException {
+    client.update("b:redeemed", Update.getAndDelete(), OPTIONS);
+    client.update("b:released", Update.deleteIfEqual(VALUE), OPTIONS);
+    client.update("b:emptied", Update.deleteFields(List.of("field")), OPTIONS);
+    client.update("b:limited", Update.setExpiry(DISTANT_EXPIRY), OPTIONS);
+    client.update("b:sold", Update.incrementField("stock", -1), OPTIONS);
+    client.set("b:written", "1", OPTIONS);
+    client.update("b:written", Update.incrementValue(1), OPTIONS);
+    List<String> lostKeys = List.of("b:redeemed", "b:released", "b:emptied", "b:limited", "b:sold");
+    Path file =
+        Files.writeString(
+            directory.resolve("dump.csv"),
+            "key,value\nb:written,v\nb:loaded,v\n" + String.join(",v\n", lostKeys) + ",v\n");
+
+    CommandResult result = runTool("import", file, "--backfill");
+
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.errorOutput()).contains(lostKeys).doesNotContain("b:written", "b:loaded");
+    assertThat(scanRows().keySet().stream().filter(key -> key.startsWith("b:")))
+        .containsExactlyInAnyOrder("b:sold", "b:written", "b:loaded");
+  }
+
+  /** Bug 1507. */
+  @Test
+  void comparisonReportsDeadlinesAndSequenceNumbers() throws IOException {
+    client.set("ended", "v", OPTIONS);
+    client.set("limited", "v", OPTIONS);
+    client.update("limited", Update.setExpiry(DISTANT_EXPIRY), OPTIONS);
+    Path file =
+        Files.writeString(
+            directory.resolve("compared.csv"),
+            """
+            key,value,encoding
+            offer,v,deadline=4000000000000 sequence=3
+            expired,v,deadline=1
+            plain,v,sequence=3
+            ended,v,deadline=1
+            limited,v,
+            """);
+
+    CommandResult result = runTool("import", file, "--compare-only");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output().replaceAll(" at \\S+", "").lines())
+        .containsExactly(
+            "'plain' got another sequence number",
+            "'ended' got another deadline",
+            "'limited' got another deadline by an atomic update",
+            "3 of 5 rows differ");
+  }
+
   /**
    * Starts or resumes one job at one row per second. The sleeps return at once, so the second is
    * the first that is longer.
@@ -215,15 +292,22 @@ class AttributesEndToEndTest {
     Iterator<Row> rows =
         keys.stream().map(key -> new Row(key.getBytes(ISO_8859_1), VALUE)).iterator();
     Importer.Options options =
-        new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 1, false);
-    return new Importer(client, runtime, job, options)
-        .importRows(() -> rows.hasNext() ? rows.next() : null);
+        new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 1, false, _ -> {});
+    Importer.Summary summary =
+        new Importer(client, runtime, job, options)
+            .importRows(() -> rows.hasNext() ? rows.next() : null);
+    job.deleteRecord();
+    return summary;
   }
 
   private void loadFile(String command, Path file) throws IOException {
-    CommandResult.runCommand(
-            command, file, "--address", cluster.getAddress("b"), "--checkpoint-dir", directory)
-        .assertSuccess();
+    runTool(command, file).assertSuccess();
+  }
+
+  private CommandResult runTool(Object... arguments) throws IOException {
+    Stream<Object> options =
+        Stream.of("--address", cluster.getAddress("b"), "--checkpoint-dir", directory);
+    return CommandResult.runCommand(Stream.concat(Stream.of(arguments), options).toArray());
   }
 
   private void deleteRows() {

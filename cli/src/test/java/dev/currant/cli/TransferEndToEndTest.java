@@ -300,7 +300,7 @@ class TransferEndToEndTest {
             client,
             runtime,
             job,
-            new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 0, false))
+            new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 0, false, _ -> {}))
         .importRows(new BackupReader(new ByteArrayInputStream(Files.readAllBytes(rowFile))));
   }
 

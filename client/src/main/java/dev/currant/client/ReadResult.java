@@ -2,6 +2,8 @@ package dev.currant.client;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +17,7 @@ public final class ReadResult {
   private final byte @Nullable [] value;
   private final boolean isHash;
   private final long version;
-  private final long writeVersion;
+  private final @Nullable KeyMetadata metadata;
   private final double confidence;
   private final ReadPath path;
 
@@ -27,7 +29,7 @@ public final class ReadResult {
   /** Takes ownership of {@code value}, which for a hash has the form of {@link HashCodec}. */
   public ReadResult(
       byte @Nullable [] value, boolean isHash, long version, double confidence, ReadPath path) {
-    this(value, isHash, version, version, confidence, path);
+    this(value, isHash, version, /* metadata= */ null, confidence, path);
   }
 
   /** As above, for a key whose {@code writeVersion} may be below its {@code version}. */
@@ -38,7 +40,30 @@ public final class ReadResult {
       long writeVersion,
       double confidence,
       ReadPath path) {
-    this.writeVersion = writeVersion;
+    this(
+        value,
+        isHash,
+        version,
+        KeyMetadata.createFromFields(
+            value != null,
+            isHash,
+            KeyAttributes.NO_DEADLINE,
+            KeyAttributes.NO_SEQUENCE,
+            writeVersion,
+            Versions.toUpperBound(writeVersion)),
+        confidence,
+        path);
+  }
+
+  /** As above, with {@code metadata} unless the reply had only the value and the version. */
+  public ReadResult(
+      byte @Nullable [] value,
+      boolean isHash,
+      long version,
+      @Nullable KeyMetadata metadata,
+      double confidence,
+      ReadPath path) {
+    this.metadata = metadata;
     this.isHash = isHash;
     this.value = value;
     this.version = version;
@@ -114,7 +139,18 @@ public final class ReadResult {
    * RequestOptions#withWriteVersion}, the result may be {@link #getVersion} instead.
    */
   public long getWriteVersion() {
-    return writeVersion;
+    return metadata == null ? version : metadata.writeVersion();
+  }
+
+  /**
+   * Returns the key's metadata, which is complete only with {@link RequestOptions#withMetadata}.
+   * With {@link RequestOptions#withWriteVersion}, it lacks the sequence number, and has an upper
+   * bound of the blind write version.
+   */
+  public KeyMetadata getMetadata() {
+    return metadata != null
+        ? metadata
+        : new ReadResult(value, isHash, version, version, confidence, path).getMetadata();
   }
 
   /** Returns the confidence reached, which is never below the requested one. */

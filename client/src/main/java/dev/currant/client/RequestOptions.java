@@ -10,12 +10,19 @@ public final class RequestOptions {
 
   /** Confidence 0.999, no forced quorum, and a deadline of one second. */
   public static final RequestOptions DEFAULT =
-      new RequestOptions(0.999, false, false, false, 1000, NO_FALLBACK);
+      new RequestOptions(0.999, false, false, ReadDetail.VALUE, 1000, NO_FALLBACK);
+
+  /** What a read fetches. Each constant includes the previous ones. */
+  private enum ReadDetail {
+    VALUE,
+    WRITE_VERSION,
+    METADATA
+  }
 
   private final double confidence;
   private final boolean quorum;
   private final boolean bulk;
-  private final boolean writeVersion;
+  private final ReadDetail readDetail;
   private final int deadlineMillis;
   private final int fallbackMillis;
 
@@ -23,11 +30,11 @@ public final class RequestOptions {
       double confidence,
       boolean quorum,
       boolean bulk,
-      boolean writeVersion,
+      ReadDetail readDetail,
       int deadlineMillis,
       int fallbackMillis) {
     this.fallbackMillis = fallbackMillis;
-    this.writeVersion = writeVersion;
+    this.readDetail = readDetail;
     this.bulk = bulk;
     this.confidence = confidence;
     this.quorum = quorum;
@@ -40,13 +47,13 @@ public final class RequestOptions {
       throw new IllegalArgumentException("confidence must be from 0 to 1: " + newConfidence);
     }
     return new RequestOptions(
-        newConfidence, quorum, bulk, writeVersion, deadlineMillis, fallbackMillis);
+        newConfidence, quorum, bulk, readDetail, deadlineMillis, fallbackMillis);
   }
 
   /** Makes reads consult N-W+1 replicas regardless of the gate. */
   public RequestOptions withQuorum(boolean newQuorum) {
     return new RequestOptions(
-        confidence, newQuorum, bulk, writeVersion, deadlineMillis, fallbackMillis);
+        confidence, newQuorum, bulk, readDetail, deadlineMillis, fallbackMillis);
   }
 
   /**
@@ -55,13 +62,24 @@ public final class RequestOptions {
    */
   public RequestOptions withBulk(boolean newBulk) {
     return new RequestOptions(
-        confidence, quorum, newBulk, writeVersion, deadlineMillis, fallbackMillis);
+        confidence, quorum, newBulk, readDetail, deadlineMillis, fallbackMillis);
   }
 
   /** Makes reads fetch {@link ReadResult#getWriteVersion}. They then bypass the near cache. */
   public RequestOptions withWriteVersion(boolean newWriteVersion) {
-    return new RequestOptions(
-        confidence, quorum, bulk, newWriteVersion, deadlineMillis, fallbackMillis);
+    return withReadDetail(newWriteVersion ? ReadDetail.WRITE_VERSION : ReadDetail.VALUE);
+  }
+
+  /**
+   * As {@link #withWriteVersion}, and reads also fetch all of {@link ReadResult#getMetadata}. A
+   * node of release 0.3.0 refuses them with {@code ERR}.
+   */
+  public RequestOptions withMetadata() {
+    return withReadDetail(ReadDetail.METADATA);
+  }
+
+  private RequestOptions withReadDetail(ReadDetail newDetail) {
+    return new RequestOptions(confidence, quorum, bulk, newDetail, deadlineMillis, fallbackMillis);
   }
 
   /** Sets the time limit of the whole call, including failover. */
@@ -72,7 +90,7 @@ public final class RequestOptions {
           "deadline must be from 1 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + deadline);
     }
     return new RequestOptions(
-        confidence, quorum, bulk, writeVersion, (int) deadline.toMillis(), fallbackMillis);
+        confidence, quorum, bulk, readDetail, (int) deadline.toMillis(), fallbackMillis);
   }
 
   /**
@@ -86,7 +104,7 @@ public final class RequestOptions {
           "fallback must be from 0 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + delay);
     }
     return new RequestOptions(
-        confidence, quorum, bulk, writeVersion, deadlineMillis, (int) delay.toMillis());
+        confidence, quorum, bulk, readDetail, deadlineMillis, (int) delay.toMillis());
   }
 
   public int getFallbackMillis() {
@@ -106,7 +124,11 @@ public final class RequestOptions {
   }
 
   public boolean fetchesWriteVersion() {
-    return writeVersion;
+    return readDetail != ReadDetail.VALUE;
+  }
+
+  public boolean fetchesMetadata() {
+    return readDetail == ReadDetail.METADATA;
   }
 
   public int getDeadlineMillis() {

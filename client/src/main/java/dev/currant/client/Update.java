@@ -2,6 +2,8 @@ package dev.currant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.RespReader;
 import dev.currant.protocol.resp.UpdateCommand;
@@ -167,6 +169,17 @@ public final class Update<T extends @Nullable Object> {
           "Expiry.NEVER takes no conditions: " + List.of(conditions));
     }
     return new Update<>(Update::readFlag, "PERSIST");
+  }
+
+  /**
+   * For imports: replaces the key with a row in the form of {@link BulkWriter#writeRow(byte[],
+   * byte[], KeyAttributes)}, unless its {@link KeyMetadata#blindWriteVersion} is above {@code
+   * maxBlindWriteVersion}. The result is whether it did.
+   */
+  public static Update<Boolean> storeRow(
+      byte[] value, KeyAttributes attributes, long maxBlindWriteVersion) {
+    return new Update<>(
+        Update::readFlag, "CSTORE", value, attributes.formatText(), maxBlindWriteVersion);
   }
 
   /** For the client's own use. */

@@ -19,7 +19,7 @@ public record KeyAttributes(Type type, long deadlineMillis, long sequence) {
   private static final String DEADLINE_PREFIX = "deadline=";
   private static final String SEQUENCE_PREFIX = "sequence=";
 
-  /** What the key's value is. */
+  /** What the key's value is. The ordinals are part of the peer protocol. */
   public enum Type {
     STRING,
     /** The value has the form of {@link HashCodec}. */
@@ -74,6 +74,18 @@ public record KeyAttributes(Type type, long deadlineMillis, long sequence) {
       words.add(SEQUENCE_PREFIX + sequence);
     }
     return words.toString();
+  }
+
+  /** Throws {@link IllegalArgumentException} if no row with these attributes has {@code value}. */
+  public void checkValue(byte[] value) {
+    if (value.length > Limits.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "the value has " + value.length + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+    } else if (isHash()) {
+      HashCodec.decodeFields(value);
+    } else if (isDeleted() && value.length > 0) {
+      throw new IllegalArgumentException("the value of a deleted key must be empty");
+    }
   }
 
   public boolean isEmpty() {

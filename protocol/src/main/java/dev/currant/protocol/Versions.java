@@ -46,6 +46,16 @@ public final class Versions {
     return (version & REPLICA_INDEX_MASK) == REPLICA_INDEX_MASK;
   }
 
+  /** Returns a value that stands for an unknown version of at most {@code version}. */
+  public static long toUpperBound(long version) {
+    return version | REPLICA_INDEX_MASK;
+  }
+
+  /** Returns whether {@code version} is a purge bound or a result of {@link #toUpperBound}. */
+  public static boolean isUpperBound(long version) {
+    return isPurgeBound(version);
+  }
+
   /**
    * Returns the version of a key whose row, at {@code version}, has passed its final deadline. No
    * write that replaces the row has that version or a lower one, and the result is no purge bound.

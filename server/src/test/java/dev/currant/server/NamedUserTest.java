@@ -47,7 +47,7 @@ final class NamedUserTest {
           + "CMDEL 2 P K BULK,SETNX K v,SETEX K 9 v,PSETEX K 9 v,GETSET K v,GETDEL K,GETEX K,"
           + "DELIFEQ K v,INCR K,DECR K,INCRBY K 1,DECRBY K 1,EXPIRE K 9,PEXPIRE K 9,EXPIREAT K 9,"
           + "PEXPIREAT K 9,PERSIST K,HSET K f v,HMSET K f v,HSETNX K f v,HDEL K f,HINCRBY K f 1,"
-          + "CINCRBY K 1,CUPDATE 2 INCR K,UPDATEGROUP K 1 x";
+          + "CINCRBY K 1,CSTORE K v sequence=1 0,CUPDATE 2 INCR K,UPDATEGROUP K 1 x";
 
   private final List<String> nodeIds = new ArrayList<>(List.of("a0", "a1"));
   private Path directory;

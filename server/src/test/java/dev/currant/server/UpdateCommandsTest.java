@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -222,6 +223,27 @@ final class UpdateCommandsTest {
           }
           return false;
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readReportsTheBlindWriteThatAStoreRespects(int shard) throws IOException {
+    String key = cluster.findKey("stored", shard);
+    long blindVersion = parseVersion(client.getList("CSET", key, "1", "SEQUENCE", "4").getFirst());
+    long writeVersion = parseVersion(client.getList("CINCRBY", key, "1").get(1));
+
+    Object reply = client.getList("TAG", "1", "CGET", key, "MAXVALUE", "9", "WITHMETADATA").get(1);
+
+    assertThat(TestClient.castList(reply).getFirst())
+        .isEqualTo(List.of("2", 0L, 0L, writeVersion, 4L, blindVersion));
+    assertThat(client.runCommand("CSTORE", key, "row", "", "" + (blindVersion - 1))).isEqualTo(0L);
+    assertThat(client.runCommand("CSTORE", key, "row", "", "" + blindVersion)).isEqualTo(1L);
+    assertThat(client.getText("GET", key)).isEqualTo("row");
+    assertThat(client.getText("CSTORE", key, "row", "hash", "0")).startsWith("-ERR CSTORE: ");
+  }
+
+  private static long parseVersion(Object text) {
+    return HexFormat.fromHexDigitsToLong((String) text);
   }
 
   @Test

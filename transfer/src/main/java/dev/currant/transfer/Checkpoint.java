@@ -3,6 +3,7 @@ package dev.currant.transfer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a job has come in its current segment. Row counts leave out bad rows, and the rows that
@@ -16,6 +17,9 @@ import java.util.TreeMap;
  * @param generations of the shards that owned slots at the segment's start
  * @param mayHaveAttemptsInFlight whether writes of this job, or of one that it replaced, may still
  *     arrive at a node
+ * @param undecidedRowCount the confirmed rows that were reported as possibly never applied
+ * @param startBounds the {@code versionBounds} of the job's first segment. Null only in JSON of
+ *     release 0.3.0.
  */
 record Checkpoint(
     long segmentStartIndex,
@@ -24,10 +28,21 @@ record Checkpoint(
     NavigableMap<Integer, Long> versionBounds,
     List<BatchBoundary> batchBoundaries,
     List<String> generations,
-    boolean mayHaveAttemptsInFlight) {
+    boolean mayHaveAttemptsInFlight,
+    long undecidedRowCount,
+    @Nullable NavigableMap<Integer, Long> startBounds) {
 
   /** Returns the checkpoint of a job that has sent no row. */
   static Checkpoint createInitial(boolean mayHaveAttemptsInFlight) {
-    return new Checkpoint(0, 0, 0, new TreeMap<>(), List.of(), List.of(), mayHaveAttemptsInFlight);
+    return new Checkpoint(
+        0,
+        0,
+        0,
+        new TreeMap<>(),
+        List.of(),
+        List.of(),
+        mayHaveAttemptsInFlight,
+        0,
+        new TreeMap<>());
   }
 }

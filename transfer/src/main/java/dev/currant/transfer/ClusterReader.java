@@ -7,6 +7,8 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
+import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.Slots;
 import dev.currant.transfer.format.Row;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads that are never stale, repeated while the cluster is overloaded or failing over. */
@@ -33,11 +36,29 @@ final class ClusterReader {
   /** The stored values of one batch must fit into the heap, whatever the size of the rows. */
   private static final int MAX_BATCH_KEY_COUNT = 250;
 
+  /** The first part of a key's state that is not as in its row. */
+  enum Difference {
+    NONE,
+    VALUE,
+    DEADLINE,
+    SEQUENCE
+  }
+
   /**
-   * What a row's key holds. {@code equalsRow} compares the values. For {@code writeVersion}, see
-   * {@link ReadResult#getWriteVersion}.
+   * What a row's key holds.
+   *
+   * @param isComplete false if a node of release 0.3.0 gave the answer. Its sequence number is then
+   *     not compared, and its blind write version is an upper bound.
    */
-  record KeyState(long version, long writeVersion, boolean hasValue, boolean equalsRow) {}
+  record KeyState(long version, KeyMetadata metadata, boolean isComplete, Difference difference) {
+    boolean hasValue() {
+      return !metadata.attributes().isDeleted();
+    }
+
+    boolean equalsRow() {
+      return difference == Difference.NONE;
+    }
+  }
 
   @FunctionalInterface
   interface PageVisitor {
@@ -88,15 +109,22 @@ final class ClusterReader {
 
   /** Returns the current state of each row's key. */
   List<KeyState> readKeys(List<Row> rows) throws IOException, InterruptedException {
-    return readBatches(rows, OPTIONS);
+    return readKeys(rows, UnaryOperator.identity());
+  }
+
+  /** As above, for rows whose values are results of {@code valueMapper}. */
+  List<KeyState> readKeys(List<Row> rows, UnaryOperator<byte[]> valueMapper)
+      throws IOException, InterruptedException {
+    return readBatches(rows, OPTIONS, valueMapper);
   }
 
   /** As {@link #readKeys(List)}, but also finds committed writes that were never acknowledged. */
   List<KeyState> readKeysByQuorum(List<Row> rows) throws IOException, InterruptedException {
-    return readBatches(rows, OPTIONS.withQuorum(true).withWriteVersion(true));
+    return readBatches(rows, OPTIONS.withQuorum(true), UnaryOperator.identity());
   }
 
-  private List<KeyState> readBatches(List<Row> rows, RequestOptions options)
+  private List<KeyState> readBatches(
+      List<Row> rows, RequestOptions options, UnaryOperator<byte[]> valueMapper)
       throws IOException, InterruptedException {
     List<KeyState> states = new ArrayList<>();
     if (rows.stream().anyMatch(row -> row.attributes().hasDeadline())) {
@@ -106,23 +134,34 @@ final class ClusterReader {
     while (states.size() < rows.size()) {
       List<Row> unreadRows = rows.subList(states.size(), rows.size());
       states.addAll(
-          retrier.retryCall("a read", () -> readFirstRows(unreadRows, keyLimit, options)));
+          retrier.retryCall(
+              "a read", () -> readFirstRows(unreadRows, keyLimit, options, valueMapper)));
     }
     return states;
   }
 
   /** Lowers {@code keyLimit} if the values may exceed the deadline or the node's memory. */
   private List<KeyState> readFirstRows(
-      List<Row> rows, AtomicInteger keyLimit, RequestOptions options) {
+      List<Row> rows,
+      AtomicInteger keyLimit,
+      RequestOptions options,
+      UnaryOperator<byte[]> valueMapper) {
+    List<Row> firstRows = rows.subList(0, Math.min(rows.size(), keyLimit.get()));
     try {
-      return readBatch(rows.subList(0, Math.min(rows.size(), keyLimit.get())), options);
+      try {
+        return readBatch(firstRows, options.withMetadata(), valueMapper);
+      } catch (CurrantException.InvalidRequestException refusedOption) {
+        // During an upgrade, some nodes still run release 0.3.0.
+        return readBatch(firstRows, options.withWriteVersion(true), valueMapper);
+      }
     } catch (CurrantException.DeadlineException | CurrantException.BusyException exception) {
       keyLimit.set(Math.ceilDiv(keyLimit.get(), 4));
       throw exception;
     }
   }
 
-  private List<KeyState> readBatch(List<Row> rows, RequestOptions options) {
+  private List<KeyState> readBatch(
+      List<Row> rows, RequestOptions options, UnaryOperator<byte[]> valueMapper) {
     BatchResult batch =
         retrier.awaitResult(
             client.getBatchAsync(rows.stream().map(Row::key).toArray(byte[][]::new), options));
@@ -130,17 +169,33 @@ final class ClusterReader {
     for (int index = 0; index < rows.size(); index++) {
       ReadResult result = batch.getResult(index);
       byte[] value = result.getStoredValue();
-      Row row = rows.get(index);
-      boolean equalsRow =
-          value == null
-              ? row.attributes().isDeleted() || mayHaveExpired(row)
-              : !row.attributes().isDeleted()
-                  && result.isHash() == row.attributes().isHash()
-                  && Arrays.equals(value, row.value());
+      KeyMetadata metadata = result.getMetadata();
+      Difference difference =
+          findDifference(
+              rows.get(index),
+              value == null ? null : valueMapper.apply(value),
+              metadata.attributes());
+      boolean isComplete = options.fetchesMetadata();
       states.add(
-          new KeyState(result.getVersion(), result.getWriteVersion(), value != null, equalsRow));
+          new KeyState(
+              result.getVersion(),
+              metadata,
+              isComplete,
+              difference == Difference.SEQUENCE && !isComplete ? Difference.NONE : difference));
     }
     return states;
+  }
+
+  private Difference findDifference(Row row, byte @Nullable [] value, KeyAttributes attributes) {
+    KeyAttributes expected =
+        value == null && mayHaveExpired(row) ? row.attributes().toExpired() : row.attributes();
+    if (attributes.type() != expected.type()
+        || (value != null && !Arrays.equals(value, row.value()))) {
+      return Difference.VALUE;
+    } else if (attributes.deadlineMillis() != expected.deadlineMillis()) {
+      return Difference.DEADLINE;
+    }
+    return attributes.sequence() == expected.sequence() ? Difference.NONE : Difference.SEQUENCE;
   }
 
   /** Call it before {@link #mayHaveExpired}. */

@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +41,17 @@ public final class Importer {
    * @param resumedRowCount the rows that an earlier run had confirmed
    * @param supersededRowCount the rows not sent again because their keys hold a later write
    * @param skippedRowCount the rows that {@link PurgedKeyPolicy#SKIP} left out
+   * @param undecidedRowCount the rows of all runs that may never have been applied, and whose keys
+   *     were reported
+   * @param startBounds by the first slot of each range, its clock before the job's first row
    */
   public record Summary(
-      long rowCount, long resumedRowCount, long supersededRowCount, long skippedRowCount) {}
+      long rowCount,
+      long resumedRowCount,
+      long supersededRowCount,
+      long skippedRowCount,
+      long undecidedRowCount,
+      NavigableMap<Integer, Long> startBounds) {}
 
   /**
    * The options of a run.
@@ -48,12 +59,14 @@ public final class Importer {
    * @param maxRowsPerSecond 0 for no limit
    * @param trustsRemovedShards whether to resume although a reshard has since removed a shard,
    *     whose generation can no longer be checked
+   * @param undecidedKeyListener gets one line for each key whose row may never have been applied
    */
   public record Options(
       WriteMode mode,
       PurgedKeyPolicy purgedKeyPolicy,
       long maxRowsPerSecond,
-      boolean trustsRemovedShards) {}
+      boolean trustsRemovedShards,
+      Consumer<String> undecidedKeyListener) {}
 
   private final TransferRuntime runtime;
   private final ClusterReader cluster;
@@ -76,6 +89,7 @@ public final class Importer {
   private volatile long filteredRowCount;
 
   private List<String> generations = List.of();
+  private NavigableMap<Integer, Long> startBounds = new TreeMap<>();
   private long segmentStartIndex;
   private long segmentEndNanos;
   private long rowCount;
@@ -99,7 +113,13 @@ public final class Importer {
       int batchRowCount) {
     this.runtime = runtime;
     this.cluster = new ClusterReader(client, runtime);
-    this.sender = new RowSender(client, runtime, options.mode(), options.purgedKeyPolicy());
+    this.sender =
+        new RowSender(
+            client,
+            runtime,
+            options.mode(),
+            options.purgedKeyPolicy(),
+            options.undecidedKeyListener());
     this.job = job;
     this.checkpointWriter = new CheckpointWriter(job, runtime);
     this.trustsRemovedShards = options.trustsRemovedShards();
@@ -144,7 +164,13 @@ public final class Importer {
         filter.getInputRowCount(),
         checkpoint.confirmedRowCount(),
         sender.getSupersededRowCount(),
-        sender.getSkippedRowCount());
+        sender.getSkippedRowCount(),
+        countUndecidedRows(),
+        startBounds);
+  }
+
+  private long countUndecidedRows() {
+    return job.getStartCheckpoint().undecidedRowCount() + sender.getUndecidedRowCount();
   }
 
   /** Returns once the job is recorded, and no attempt of an earlier run can be accepted. */
@@ -188,6 +214,7 @@ public final class Importer {
       throws IOException, InterruptedException {
     segmentStartIndex = checkpoint.segmentStartIndex();
     rowCount = checkpoint.batchBoundaries().getFirst().rowCount();
+    startBounds = Objects.requireNonNullElse(checkpoint.startBounds(), checkpoint.versionBounds());
     sender.resumeSegment(checkpoint.versionBounds());
     Row row = reader.readRow();
     while (row != null
@@ -224,6 +251,7 @@ public final class Importer {
 
   private void startSegment(Row firstRow) throws IOException, InterruptedException {
     sender.startSegment();
+    startBounds = startBounds.isEmpty() ? sender.getVersionBounds() : startBounds;
     checkGenerations();
     segmentStartIndex = rowCount;
     segmentEndNanos = runtime.getMonotonicNanos() + MAX_SEGMENT_NANOS;
@@ -270,7 +298,9 @@ public final class Importer {
         sender.getVersionBounds(),
         List.copyOf(batchBoundaries.values()),
         generations,
-        confirmedRowCount < reservedRowCount);
+        confirmedRowCount < reservedRowCount,
+        countUndecidedRows(),
+        startBounds);
   }
 
   /** Applies the rate limit to one row, and returns the time before the wait. */

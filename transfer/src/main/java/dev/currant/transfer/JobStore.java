@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -33,7 +34,10 @@ final class JobStore {
           .mapToObj(index -> findHashTag(index * (Slots.SLOT_COUNT / INDEX_COPY_COUNT)))
           .toList();
 
-  private final JsonMapper mapper = new JsonMapper();
+  /** A checkpoint of an earlier release lacks some counts, which are then 0. */
+  private final JsonMapper mapper =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
   private final String namespace;
   private final CurrantClient client;
   private final ClusterReader reader;

@@ -1,7 +1,9 @@
 package dev.currant.transfer;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Versions;
+import dev.currant.transfer.ClusterReader.Difference;
 import dev.currant.transfer.ClusterReader.KeyState;
 import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
@@ -23,18 +25,50 @@ public record RowComparison(long rowCount, long differenceCount) {
   /** Up to this many differences are printed in the file's order. */
   private static final int SORTED_DIFFERENCE_COUNT = 100_000;
 
-  /** What a row's key held. */
-  private record Outcome(long rowIndex, long version, boolean hasValue, boolean differs) {
-    static final int ENCODED_BYTES = 2 * Long.BYTES + 2;
+  private static final List<Difference> DIFFERENCES = List.of(Difference.values());
+
+  /**
+   * What a row's key held.
+   *
+   * @param isUpdated whether its last change by a client was an atomic update that was no blind
+   *     write
+   */
+  private record Outcome(
+      long rowIndex,
+      long version,
+      long writeVersion,
+      boolean isUpdated,
+      boolean hasValue,
+      Difference difference) {
+    static final int ENCODED_BYTES = 3 * Long.BYTES + 3;
+
+    static Outcome createOutcome(long rowIndex, KeyState state) {
+      long writeVersion = state.metadata().writeVersion();
+      return new Outcome(
+          rowIndex,
+          state.version(),
+          writeVersion,
+          state.isComplete() && state.metadata().blindWriteVersion() != writeVersion,
+          state.hasValue(),
+          state.difference());
+    }
 
     static Outcome decodeOutcome(ByteBuffer buffer) {
-      return new Outcome(buffer.getLong(), buffer.getLong(), buffer.get() != 0, buffer.get() != 0);
+      return new Outcome(
+          buffer.getLong(),
+          buffer.getLong(),
+          buffer.getLong(),
+          buffer.get() != 0,
+          buffer.get() != 0,
+          DIFFERENCES.get(buffer.get()));
     }
 
     byte[] encodeOutcome() {
       byte[] bytes = new byte[ENCODED_BYTES];
-      ByteBuffer buffer = ByteBuffer.wrap(bytes).putLong(rowIndex).putLong(version);
-      buffer.put((byte) (hasValue ? 1 : 0)).put((byte) (differs ? 1 : 0));
+      ByteBuffer buffer =
+          ByteBuffer.wrap(bytes).putLong(rowIndex).putLong(version).putLong(writeVersion);
+      buffer.put((byte) (isUpdated ? 1 : 0)).put((byte) (hasValue ? 1 : 0));
+      buffer.put((byte) DIFFERENCES.indexOf(difference));
       return bytes;
     }
   }
@@ -60,10 +94,14 @@ public record RowComparison(long rowCount, long differenceCount) {
         List<KeyState> results = cluster.readKeys(rows);
         for (int index = 0; index < rows.size(); index++, rowCount++) {
           KeyState current = results.get(index);
-          boolean differs = !current.equalsRow();
-          hasDifference |= differs;
+          if (!current.isComplete()
+              && rows.get(index).attributes().sequence() != KeyAttributes.NO_SEQUENCE) {
+            throw new IllegalStateException(
+                "a node of release 0.3.0 does not report sequence numbers; compare this file once all nodes are upgraded");
+          }
+          hasDifference |= !current.equalsRow();
           if (hasDifference) {
-            Outcome outcome = new Outcome(rowCount, current.version(), current.hasValue(), differs);
+            Outcome outcome = Outcome.createOutcome(rowCount, current);
             outcomes.addKey(rows.get(index).key(), outcome.encodeOutcome());
           }
         }
@@ -82,7 +120,7 @@ public record RowComparison(long rowCount, long differenceCount) {
           index, (key, payload) -> lastOutcomes.put(key, Outcome.decodeOutcome(payload)));
       lastOutcomes.forEach(
           (key, outcome) -> {
-            if (outcome.differs()) {
+            if (outcome.difference() != Difference.NONE) {
               String quotedKey = Cells.quoteBytes(key.getBytes(StandardCharsets.ISO_8859_1));
               linesByRowIndex.put(
                   outcome.rowIndex(), quotedKey + " " + describeDifference(outcome));
@@ -99,13 +137,27 @@ public record RowComparison(long rowCount, long differenceCount) {
   }
 
   private static String describeDifference(Outcome outcome) {
-    if (!Versions.isWritten(outcome.version())) {
+    if (!Versions.isWritten(outcome.writeVersion())) {
       return "is missing";
     }
-    if (Versions.isBackfill(outcome.version())) {
-      return "was backfilled with another value";
+    String part =
+        switch (outcome.difference()) {
+          case DEADLINE -> "another deadline";
+          case SEQUENCE -> "another sequence number";
+          case NONE, VALUE -> "another value";
+        };
+    if (Versions.isBackfill(outcome.writeVersion())) {
+      return outcome.hasValue() ? "was backfilled with " + part : "was backfilled, and has expired";
     }
-    Instant time = Instant.ofEpochSecond(0, outcome.version());
-    return (outcome.hasValue() ? "got another value at " : "was deleted at ") + time;
+    String change =
+        "at "
+            + Instant.ofEpochSecond(0, outcome.writeVersion())
+            + (outcome.isUpdated() ? " by an atomic update" : "");
+    if (outcome.hasValue() || outcome.difference() == Difference.SEQUENCE) {
+      return "got " + part + " " + change;
+    }
+    return outcome.version() == outcome.writeVersion()
+        ? "was deleted " + change
+        : "has expired or was deleted; it was last changed " + change;
   }
 }

@@ -6,6 +6,7 @@ import dev.currant.client.CurrantException;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.transfer.ClusterReader.KeyState;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ final class RowSender {
   private final ClusterReader reader;
   private final TransferRuntime runtime;
   private final BulkWriter writer;
+  private final UpdatedKeyWriter updatedKeyWriter;
+  private final Consumer<String> undecidedKeyListener;
   private final WriteMode mode;
   private final PurgedKeyPolicy purgedKeyPolicy;
   private final List<Row> unknownRows = new ArrayList<>();
@@ -52,15 +56,20 @@ final class RowSender {
 
   private long supersededRowCount;
   private long skippedRowCount;
+  private long undecidedRowCount;
 
+  /** {@code undecidedKeyListener} gets a line for each row that may never have been applied. */
   RowSender(
       CurrantClient client,
       TransferRuntime runtime,
       WriteMode mode,
-      PurgedKeyPolicy purgedKeyPolicy) {
+      PurgedKeyPolicy purgedKeyPolicy,
+      Consumer<String> undecidedKeyListener) {
     this.reader = new ClusterReader(client, runtime);
     this.runtime = runtime;
     this.writer = client.createBulkWriter(this::recordFailure);
+    this.updatedKeyWriter = new UpdatedKeyWriter(client, runtime);
+    this.undecidedKeyListener = undecidedKeyListener;
     this.mode = mode;
     this.purgedKeyPolicy = purgedKeyPolicy;
     this.attemptExpiryNanos = runtime.getMonotonicNanos();
@@ -97,7 +106,7 @@ final class RowSender {
     }
   }
 
-  /** Returns once every row is committed or superseded. */
+  /** Returns once every row is committed, superseded or reported as undecided. */
   void flushRows() throws IOException, InterruptedException {
     flushWriter();
     for (int round = 0; !unknownRows.isEmpty(); round++) {
@@ -132,6 +141,10 @@ final class RowSender {
     return skippedRowCount;
   }
 
+  long getUndecidedRowCount() {
+    return undecidedRowCount;
+  }
+
   private void flushWriter() throws IOException, InterruptedException {
     writer.flushRows();
     if (refusal != null) {
@@ -154,10 +167,11 @@ final class RowSender {
         flushWriter();
       }
     }
+    unknownRows.addAll(updatedKeyWriter.flushRows());
   }
 
   /** The coordinator repeats the comparison, for the writes that follow {@code current}. */
-  private void settleRow(Row row, KeyState current) throws InterruptedException {
+  private void settleRow(Row row, KeyState current) throws IOException, InterruptedException {
     long bound = versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue();
     if (requiresWrite(row, current, bound)) {
       long maxVersion = mode == WriteMode.BACKFILL ? Versions.computeBackfillVersion(bound) : bound;
@@ -165,10 +179,15 @@ final class RowSender {
     }
   }
 
-  /** Decides on a row that may have been sent in this segment, and counts it if it is left out. */
-  private boolean requiresWrite(Row row, KeyState current, long bound) {
+  /**
+   * Decides on a row that may have been sent in this segment. Returns true if it needs a plain
+   * write, and otherwise settles it.
+   */
+  private boolean requiresWrite(Row row, KeyState current, long bound)
+      throws IOException, InterruptedException {
     // An expiry is no write. But a backfill's version is too low to replace its result.
-    long version = mode == WriteMode.BACKFILL ? current.version() : current.writeVersion();
+    long version =
+        mode == WriteMode.BACKFILL ? current.version() : current.metadata().writeVersion();
     // A backfilled value proves that no ordinary write or delete of its key is committed.
     if (Versions.getStamp(version) <= bound
         || (Versions.isBackfill(version) && mode != WriteMode.BACKFILL)) {
@@ -181,9 +200,36 @@ final class RowSender {
       return requiresWriteAfterPurge(row);
     }
     if (mode == WriteMode.DELETE ? current.hasValue() : !current.equalsRow()) {
-      supersededRowCount++;
+      settleChangedRow(row, current.metadata(), bound);
     }
     return false;
+  }
+
+  /** Settles a row that differs from its key, which was written or updated after {@code bound}. */
+  private void settleChangedRow(Row row, KeyMetadata current, long bound)
+      throws IOException, InterruptedException {
+    long sequence = current.attributes().sequence();
+    if (mode == WriteMode.BACKFILL) {
+      // No backfill can replace the key. BackfillCheck reports it if that loses the row.
+      supersededRowCount++;
+    } else if (current.blindWriteVersion() <= bound) {
+      // Only updates followed the bound, and they built on an earlier row than this one.
+      possibleWriteCount++;
+      updatedKeyWriter.addRow(mode == WriteMode.DELETE ? row.toExpired() : row, bound);
+    } else if (Versions.isUpperBound(current.blindWriteVersion())) {
+      reportUndecidedRow(
+          row,
+          "has changed, and the cluster cannot tell whether that was an atomic update of its earlier value");
+    } else if (sequence != KeyAttributes.NO_SEQUENCE && sequence < row.attributes().sequence()) {
+      reportUndecidedRow(row, "was written with a lower sequence number than its row has");
+    } else {
+      supersededRowCount++;
+    }
+  }
+
+  private void reportUndecidedRow(Row row, String cause) {
+    undecidedRowCount++;
+    undecidedKeyListener.accept(Cells.quoteBytes(row.key()) + " " + cause);
   }
 
   private boolean requiresWriteAfterPurge(Row row) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.currant.client.CurrantClient;
 import dev.currant.transfer.MockNode.Outcome;
 import dev.currant.transfer.format.Row;
+import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,7 @@ abstract class ImportFixture {
   WriteMode mode = WriteMode.REPLACE;
   PurgedKeyPolicy purgedKeyPolicy = PurgedKeyPolicy.FAIL;
   long maxRowsPerSecond;
+  final List<String> undecidedKeys = new ArrayList<>();
 
   /** Runs while the importer waits for attempts to expire. */
   Runnable expiryWaitAction = () -> {};
@@ -111,11 +114,19 @@ abstract class ImportFixture {
    * value "!" is a syntax error that ends the input.
    */
   Importer.Summary importRows(String... values) throws Exception {
+    return importRows(createReader(values));
+  }
+
+  static RowReader createReader(String... values) {
     Iterator<String> remaining = List.of(values).iterator();
+    return () -> remaining.hasNext() ? parseRow(remaining.next()) : null;
+  }
+
+  Importer.Summary importRows(RowReader source) throws Exception {
     Importer.Options options =
-        new Importer.Options(mode, purgedKeyPolicy, maxRowsPerSecond, trustsRemovedShards);
-    return new Importer(client, runtime, openJob(), options, batchRowCount)
-        .importRows(() -> remaining.hasNext() ? parseRow(remaining.next()) : null);
+        new Importer.Options(
+            mode, purgedKeyPolicy, maxRowsPerSecond, trustsRemovedShards, undecidedKeys::add);
+    return new Importer(client, runtime, openJob(), options, batchRowCount).importRows(source);
   }
 
   List<String> getValues(String... keys) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +80,10 @@ class ImporterTest extends ImportFixture {
   void rerunSkipsConfirmedRowsAndReplacesTheirValuesWithLaterRows() throws Exception {
     interruptAfterLostAttempts("a1", "b1", "a2");
     node.setValue("b", "live");
-    assertThat(importRows("a1", "b1", "a2", "c1")).isEqualTo(new Importer.Summary(4, 2, 0, 0));
+    assertThat(importRows("a1", "b1", "a2", "c1"))
+        .usingRecursiveComparison()
+        .ignoringFields("startBounds")
+        .isEqualTo(new Importer.Summary(4, 2, 0, 0, 0, new TreeMap<>()));
     assertThat(Stream.of("a", "b", "c").map(node::getValue)).containsExactly("a2", "live", "c1");
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +48,20 @@ final class MockNode implements AutoCloseable {
   private static final String UNKNOWN_REPLY = "-ERR " + ImmediateUnknownClient.DETAIL + "\r\n";
   private static final String CLUSTER_ID = "mock";
 
-  private record Stored(String value, long version) {}
+  private record Stored(String value, long version, long blindWriteVersion) {
+    Stored(String value, long version) {
+      this(value, version, version);
+    }
+  }
+
+  /** False for a node of release 0.3.0. */
+  volatile boolean supportsMetadata = true;
+
+  /** False below feature level 3. */
+  volatile boolean storesBlindWriteVersions = true;
+
+  /** Runs before each {@code CSTORE} is evaluated. */
+  volatile Runnable storeAction = () -> {};
 
   /** The reply of every shard to {@code GENERATION}. */
   volatile String generation = "1-0-0";
@@ -98,6 +112,18 @@ final class MockNode implements AutoCloseable {
     long version = clock.addAndGet(8);
     rows.put(key, new Stored(value, version));
     return version;
+  }
+
+  /** Appends to the key's value, as an atomic update that depends on it. */
+  void appendValue(String key, String suffix) {
+    Stored base = getRow(key);
+    long version = clock.addAndGet(8);
+    rows.put(
+        key,
+        new Stored(
+            Objects.requireNonNullElse(base.value(), "") + suffix,
+            version,
+            storesBlindWriteVersions ? base.blindWriteVersion() : Versions.toUpperBound(version)));
   }
 
   long backfillValue(String key, String value) {
@@ -184,6 +210,8 @@ final class MockNode implements AutoCloseable {
       maxReadKeyCount.accumulateAndGet(Long.parseLong(command.get(1)), Math::max);
       if (Integer.parseInt(command.get(1)) > maxTimelyKeyCount) {
         return "-" + largeReadErrorCode + " scripted\r\n";
+      } else if (command.contains("WITHMETADATA") && !supportsMetadata) {
+        return "-ERR unknown option\r\n";
       }
     }
     return switch (command.getFirst()) {
@@ -212,6 +240,7 @@ final class MockNode implements AutoCloseable {
               + token;
       case "CSET" -> writeJobRow(command.get(1), command.get(2), token);
       case "CDEL" -> writeJobRow(command.get(1), null, token);
+      case "CUPDATE" -> executeStore(command.subList(3, 7)) + token;
       case "HEALTH" -> "+READY " + clock.get() + "\r\n";
       case "GENERATION" -> formatBulk(generation);
       case "CSCAN" ->
@@ -224,7 +253,7 @@ final class MockNode implements AutoCloseable {
               + command.stream()
                   .skip(2)
                   .limit(Long.parseLong(command.get(1)))
-                  .map(this::formatItem)
+                  .map(key -> formatItem(key, command.contains("WITHMETADATA")))
                   .collect(Collectors.joining())
               + token;
       case "TOPOLOGY" ->
@@ -279,6 +308,18 @@ final class MockNode implements AutoCloseable {
     return outcome == Outcome.REFUSED ? "-ERR injected\r\n" : UNKNOWN_REPLY;
   }
 
+  /** {@code operands} are those of {@code CSTORE}. Returns the reply up to its token. */
+  private String executeStore(List<String> operands) {
+    storeAction.run();
+    String key = operands.getFirst();
+    boolean applies = getRow(key).blindWriteVersion() <= Long.parseLong(operands.get(3));
+    if (applies) {
+      setValue(key, operands.get(2).equals("deleted") ? null : operands.get(1));
+    }
+    return "*3\r\n:%d\r\n%s"
+        .formatted(applies ? 1 : 0, formatBulk(Versions.formatVersion(getRow(key).version())));
+  }
+
   private long applyWrite(String key, String value, boolean isBackfill) {
     return isBackfill ? backfillValue(key, value) : setValue(key, value);
   }
@@ -287,11 +328,14 @@ final class MockNode implements AutoCloseable {
     return rows.getOrDefault(key, new Stored(null, purgeBound));
   }
 
-  private String formatItem(String key) {
+  private String formatItem(String key, boolean withMetadata) {
     String jobValue = jobRows.get(key);
     Stored row = jobValue == null ? getRow(key) : new Stored(jobValue, clock.get());
     return "*4\r\n"
-        + formatBulk(row.value())
+        + (withMetadata
+            ? "*6\r\n%s:0\r\n:0\r\n:%d\r\n:-1\r\n:%d\r\n"
+                .formatted(formatBulk(row.value()), row.version(), row.blindWriteVersion())
+            : formatBulk(row.value()))
         + formatBulk(Versions.formatVersion(row.version()))
         + "+1\r\n+watermark\r\n";
   }

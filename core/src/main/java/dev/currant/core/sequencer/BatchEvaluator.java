@@ -4,6 +4,7 @@ import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.time.DeadlineClock;
+import dev.currant.core.update.Expiry;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
@@ -57,7 +58,10 @@ final class BatchEvaluator {
             attributes.sequence(),
             Math.max(
                 hasExpired ? Versions.computeExpiredVersion(base.getVersion()) : base.getVersion(),
-                purgeBound));
+                purgeBound),
+            base.getVersion() < purgeBound
+                ? purgeBound
+                : attributes.getBlindWriteVersion(base.getVersion()));
     this.evaluator = new UpdateEvaluator(state, stamp, unixMillis);
     this.lastVersion = stamp;
   }
@@ -83,12 +87,22 @@ final class BatchEvaluator {
     List<UpdateReply> replies = new ArrayList<>();
     for (Update update : attempt.updates) {
       UpdateReply reply = evaluator.evaluateIfUnchanged(update);
-      if (reply == null) {
+      if (reply == null || requiresTombstone(update, reply)) {
         return null;
       }
       replies.add(reply);
     }
     return replies;
+  }
+
+  /**
+   * Until its shard has purged, a key that was never written may still get a backfilled row, which
+   * the update would have changed or deleted. A result makes that row lose, and its import notice.
+   */
+  private boolean requiresTombstone(Update update, UpdateReply reply) {
+    return getBaseVersion() == Versions.NEVER_WRITTEN
+        && reply.status() == UpdateReply.Status.SKIPPED
+        && !(update instanceof Update.Expire expire && expire.expiry().kind() == Expiry.Kind.KEEP);
   }
 
   /** Applies {@code attempts}, once. Those without an answer have been sent a failure. */
@@ -169,7 +183,7 @@ final class BatchEvaluator {
     }
   }
 
-  Entry createResult(long version) {
+  Entry createResult(long version, boolean storesBlindWriteVersion) {
     KeyState state = evaluator.getState();
     long originalVersion =
         base.getAttributes().isRewrite()
@@ -188,6 +202,9 @@ final class BatchEvaluator {
             lastVersion == stamp
                 ? Math.max(originalVersion, purgeBound)
                 : RowAttributes.NO_ORIGINAL_VERSION,
-            finalLeadMillis));
+            finalLeadMillis,
+            storesBlindWriteVersion
+                ? state.blindWriteVersion()
+                : RowAttributes.NO_BLIND_WRITE_VERSION));
   }
 }

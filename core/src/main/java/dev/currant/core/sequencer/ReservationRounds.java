@@ -6,6 +6,7 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.ReceiptRecord;
@@ -232,7 +233,8 @@ public final class ReservationRounds {
     batch.queue.confirmationRule.recordResult(batch, base.getVersion());
     resultCount++;
     replicator.replicateRow(
-        evaluator.createResult(batch.version),
+        evaluator.createResult(
+            batch.version, local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)),
         batch.waitEndNanos - nowNanos,
         new ResultReplies(local, peers, batch.version, answers),
         nowNanos);

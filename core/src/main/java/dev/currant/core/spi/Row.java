@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +33,14 @@ public class Row {
   /** Set by the reader. Disk reads with different ids take turns. */
   public long clientId;
 
-  /** The flags of {@link RowHeader}. The next four fields are valid only with their flags. */
+  /** The flags of {@link RowHeader}. The next five fields are valid only with their flags. */
   private int headerFlags;
 
   private long deadlineMillis;
   private long sequence;
   private long originalVersion;
   private long finalLeadMillis;
+  private long blindWriteVersion;
 
   /** A store sets the attributes before it calls {@link #reserveValue}. */
   public final void setAttributes(RowAttributes attributes) {
@@ -47,7 +49,8 @@ public class Row {
         attributes.deadlineMillis(),
         attributes.sequence(),
         attributes.originalVersion(),
-        attributes.finalLeadMillis());
+        attributes.finalLeadMillis(),
+        attributes.blindWriteVersion());
   }
 
   /** As the other overload, from the flags and fields of a {@link RowHeader}. */
@@ -56,12 +59,14 @@ public class Row {
       long newDeadlineMillis,
       long newSequence,
       long newOriginalVersion,
-      long newFinalLeadMillis) {
+      long newFinalLeadMillis,
+      long newBlindWriteVersion) {
     headerFlags = flags;
     deadlineMillis = newDeadlineMillis;
     sequence = newSequence;
     originalVersion = newOriginalVersion;
     finalLeadMillis = newFinalLeadMillis;
+    blindWriteVersion = newBlindWriteVersion;
   }
 
   public final void clearAttributes() {
@@ -79,7 +84,10 @@ public class Row {
             isDeadlineFinal(),
             getSequence(),
             getOriginalVersion(),
-            getFinalLeadMillis());
+            getFinalLeadMillis(),
+            RowHeader.hasBlindWriteVersion(headerFlags)
+                ? blindWriteVersion
+                : RowAttributes.NO_BLIND_WRITE_VERSION);
   }
 
   public final boolean isPlain() {
@@ -87,7 +95,7 @@ public class Row {
   }
 
   public final boolean isResult() {
-    return (headerFlags & RowHeader.RESULT) != 0;
+    return RowHeader.isResult(headerFlags);
   }
 
   public final boolean isHash() {
@@ -125,7 +133,17 @@ public class Row {
 
   /** Returns the version of the key's last write or update by a client, which no rewrite raises. */
   public final long getWriteVersion() {
-    return (headerFlags & RowHeader.REWRITE) == 0 ? version : originalVersion;
+    return getOriginalVersion() == RowAttributes.NO_ORIGINAL_VERSION ? version : originalVersion;
+  }
+
+  public final KeyMetadata createMetadata() {
+    return KeyMetadata.createFromFields(
+        valueLength != NO_VALUE,
+        isHash(),
+        getDeadlineMillis(),
+        getSequence(),
+        getWriteVersion(),
+        getAttributes().getBlindWriteVersion(version));
   }
 
   public final long getSequence() {

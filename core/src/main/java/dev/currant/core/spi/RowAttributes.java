@@ -1,6 +1,7 @@
 package dev.currant.core.spi;
 
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.Versions;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
  *     otherwise {@link #NO_ORIGINAL_VERSION}
  * @param finalLeadMillis the shard's time minus the Unix time when the deadline became final;
  *     otherwise 0
+ * @param blindWriteVersion on a result from feature level 3 on, see {@link #getBlindWriteVersion};
+ *     otherwise {@link #NO_BLIND_WRITE_VERSION}
  */
 public record RowAttributes(
     boolean isResult,
@@ -24,10 +27,12 @@ public record RowAttributes(
     boolean isDeadlineFinal,
     long sequence,
     long originalVersion,
-    long finalLeadMillis) {
+    long finalLeadMillis,
+    long blindWriteVersion) {
   public static final long NO_DEADLINE = KeyAttributes.NO_DEADLINE;
   public static final long NO_SEQUENCE = KeyAttributes.NO_SEQUENCE;
   public static final long NO_ORIGINAL_VERSION = -1;
+  public static final long NO_BLIND_WRITE_VERSION = -1;
 
   /** The attributes of a plain row, the only kind that release 0.2.0 reads. */
   public static final RowAttributes NONE =
@@ -41,6 +46,42 @@ public record RowAttributes(
       boolean isDeadlineFinal,
       long sequence) {
     this(isResult, isHash, deadlineMillis, isDeadlineFinal, sequence, NO_ORIGINAL_VERSION, 0);
+  }
+
+  /** Creates the attributes of a row that stores no blind write version. */
+  public RowAttributes(
+      boolean isResult,
+      boolean isHash,
+      long deadlineMillis,
+      boolean isDeadlineFinal,
+      long sequence,
+      long originalVersion,
+      long finalLeadMillis) {
+    this(
+        isResult,
+        isHash,
+        deadlineMillis,
+        isDeadlineFinal,
+        sequence,
+        originalVersion,
+        finalLeadMillis,
+        NO_BLIND_WRITE_VERSION);
+  }
+
+  public boolean hasBlindWriteVersion() {
+    return blindWriteVersion != NO_BLIND_WRITE_VERSION;
+  }
+
+  /**
+   * Returns the version of the last <em>blind write</em> that the row at {@code version} includes:
+   * a write or delete whose effect does not depend on the previous row. Of a result that does not
+   * store it, returns an {@linkplain Versions#isUpperBound upper bound}.
+   */
+  public long getBlindWriteVersion(long version) {
+    if (hasBlindWriteVersion()) {
+      return blindWriteVersion;
+    }
+    return isResult ? Versions.toUpperBound(isRewrite() ? originalVersion : version) : version;
   }
 
   /** Returns whether the row is a result to which no client's update was applied. */
@@ -97,12 +138,20 @@ public record RowAttributes(
         isDeadlineFinal,
         sequence,
         result ? originalVersion : NO_ORIGINAL_VERSION,
-        finalLeadMillis);
+        finalLeadMillis,
+        result ? blindWriteVersion : NO_BLIND_WRITE_VERSION);
   }
 
   /** The new deadline is not final. */
   public RowAttributes withDeadline(long newDeadlineMillis) {
     return new RowAttributes(
-        isResult, isHash, newDeadlineMillis, false, sequence, originalVersion, 0);
+        isResult,
+        isHash,
+        newDeadlineMillis,
+        false,
+        sequence,
+        originalVersion,
+        0,
+        blindWriteVersion);
   }
 }

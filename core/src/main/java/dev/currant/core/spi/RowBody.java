@@ -16,8 +16,7 @@ public final class RowBody {
   public static final int PLAIN_TOMBSTONE = -1;
 
   /** Release 0.3.0 let a result's value use the room of the header fields that it lacked. */
-  private static final int MAX_RESULT_VALUE_BYTES =
-      Limits.MAX_VALUE_BYTES + RowHeader.MAX_BYTES - 1;
+  private static final int MAX_RESULT_VALUE_BYTES = Limits.MAX_VALUE_BYTES + 4 * Long.BYTES;
 
   public static final int MAX_BYTES = RowHeader.MAX_BYTES + MAX_RESULT_VALUE_BYTES;
 

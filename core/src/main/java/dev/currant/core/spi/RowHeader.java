@@ -5,6 +5,11 @@ import java.nio.ByteBuffer;
 /**
  * The encoding of {@link RowAttributes}: a byte of flags, and then one big-endian field for each
  * flag that has one, in the order of the flags. A plain row has no header.
+ *
+ * <p>All eight flags were taken before feature level 3. So a result with a {@linkplain
+ * RowAttributes#blindWriteVersion blind write version} has a combination that was unused: {@link
+ * #REWRITE} without {@link #RESULT}. That version follows the other fields, and the original
+ * version is stored even if it is {@link RowAttributes#NO_ORIGINAL_VERSION}.
  */
 public final class RowHeader {
   public static final int TOMBSTONE = 1;
@@ -28,19 +33,27 @@ public final class RowHeader {
 
   private static final int ALL_FLAGS = 2 * HAS_FINAL_LEAD - 1;
 
-  public static final int MAX_BYTES = computeSize(ALL_FLAGS);
+  public static final int MAX_BYTES = computeSize(ALL_FLAGS & ~RESULT);
 
   private RowHeader() {}
 
   /** Returns 0 for a plain row. The result does not include {@link #TOMBSTONE}. */
   public static int computeFlags(RowAttributes attributes) {
-    return (attributes.isResult() ? RESULT : 0)
+    return (attributes.isResult() && !attributes.hasBlindWriteVersion() ? RESULT : 0)
         | (attributes.isHash() ? HASH : 0)
         | (attributes.isDeadlineFinal() ? FINAL_DEADLINE : 0)
         | (attributes.hasDeadline() ? HAS_DEADLINE : 0)
         | (attributes.hasSequence() ? HAS_SEQUENCE : 0)
-        | (attributes.isRewrite() ? REWRITE : 0)
+        | (attributes.isRewrite() || attributes.hasBlindWriteVersion() ? REWRITE : 0)
         | (attributes.isDeadlineFinal() && attributes.finalLeadMillis() != 0 ? HAS_FINAL_LEAD : 0);
+  }
+
+  static boolean isResult(int flags) {
+    return (flags & (RESULT | REWRITE)) != 0;
+  }
+
+  static boolean hasBlindWriteVersion(int flags) {
+    return (flags & (RESULT | REWRITE)) == REWRITE;
   }
 
   public static int computeSequenceOffset(int flags) {
@@ -48,6 +61,10 @@ public final class RowHeader {
   }
 
   public static int computeSize(int flags) {
+    return computeBlindWriteVersionOffset(flags) + (hasBlindWriteVersion(flags) ? Long.BYTES : 0);
+  }
+
+  public static int computeBlindWriteVersionOffset(int flags) {
     return computeFinalLeadOffset(flags) + ((flags & HAS_FINAL_LEAD) == 0 ? 0 : Long.BYTES);
   }
 
@@ -73,11 +90,14 @@ public final class RowHeader {
     if (attributes.hasSequence()) {
       target.putLong(attributes.sequence());
     }
-    if (attributes.isRewrite()) {
+    if ((flags & REWRITE) != 0) {
       target.putLong(attributes.originalVersion());
     }
     if ((flags & HAS_FINAL_LEAD) != 0) {
       target.putLong(attributes.finalLeadMillis());
+    }
+    if (attributes.hasBlindWriteVersion()) {
+      target.putLong(attributes.blindWriteVersion());
     }
   }
 
@@ -97,13 +117,14 @@ public final class RowHeader {
     long sequence = (flags & HAS_SEQUENCE) == 0 ? RowAttributes.NO_SEQUENCE : source.getLong();
     RowAttributes attributes =
         new RowAttributes(
-            (flags & RESULT) != 0,
+            isResult(flags),
             (flags & HASH) != 0,
             deadlineMillis,
             (flags & FINAL_DEADLINE) != 0,
             sequence,
             (flags & REWRITE) == 0 ? RowAttributes.NO_ORIGINAL_VERSION : source.getLong(),
-            (flags & HAS_FINAL_LEAD) == 0 ? 0 : source.getLong());
+            (flags & HAS_FINAL_LEAD) == 0 ? 0 : source.getLong(),
+            hasBlindWriteVersion(flags) ? source.getLong() : RowAttributes.NO_BLIND_WRITE_VERSION);
     if (attributes.isPlain() || computeFlags(attributes) != (flags & ~TOMBSTONE)) {
       throw new IllegalArgumentException(
           "the header flags " + flags + " do not match " + attributes);

@@ -1,5 +1,6 @@
 package dev.currant.core.update;
 
+import dev.currant.protocol.KeyAttributes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,14 @@ public sealed interface Update {
 
   /** Returns whether the reply has the key's value, and so may be much larger than the update. */
   default boolean returnsValue() {
+    return false;
+  }
+
+  /**
+   * Returns whether an applied update replaces the whole key with a state that its sender did not
+   * derive from the previous row. It then supersedes an earlier write that it has not seen.
+   */
+  default boolean isBlindWrite() {
     return false;
   }
 
@@ -56,8 +65,39 @@ public sealed interface Update {
     }
 
     @Override
+    public boolean isBlindWrite() {
+      return condition == Condition.ALWAYS
+          && !returnsValue
+          && expiry.kind() != Expiry.Kind.KEEP
+          && expectedVersion == ANY_VERSION;
+    }
+
+    @Override
     public int getSizeBytes() {
       return OVERHEAD_BYTES + measureArray(value) + measureArray(expectedValue);
+    }
+  }
+
+  /**
+   * Replaces the key with an imported row, unless it has had a blind write above {@code
+   * maxBlindWriteVersion}. Needs feature level 3.
+   *
+   * @param value in the stored form, and empty for a delete
+   */
+  record Store(byte[] value, KeyAttributes attributes, long maxBlindWriteVersion)
+      implements Update {
+    public Store {
+      attributes.checkValue(value);
+    }
+
+    @Override
+    public boolean isBlindWrite() {
+      return true;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return OVERHEAD_BYTES + measureArray(value);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.core.update;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -22,11 +23,13 @@ public final class UpdateCodec {
   private static final byte EXPIRE = 2;
   private static final byte SET_FIELDS = 3;
   private static final byte DELETE_FIELDS = 4;
+  private static final byte STORE = 5;
   private static final int NULL_MARKER = -1;
   private static final int REPLY_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
   private static final List<Update.Condition> CONDITIONS = List.of(Update.Condition.values());
   private static final List<Expiry.Kind> EXPIRY_KINDS = List.of(Expiry.Kind.values());
+  private static final List<KeyAttributes.Type> KEY_TYPES = List.of(KeyAttributes.Type.values());
   private static final List<UpdateReply.Status> STATUSES = List.of(UpdateReply.Status.values());
 
   private final ByteBuffer buffer;
@@ -123,6 +126,14 @@ public final class UpdateCodec {
         buffer.put(DELETE_FIELDS);
         putArrays(deleteFields.names());
       }
+      case Update.Store store -> {
+        KeyAttributes attributes = store.attributes();
+        buffer.put(STORE);
+        putArray(store.value());
+        buffer.put((byte) attributes.type().ordinal());
+        buffer.putLong(attributes.deadlineMillis()).putLong(attributes.sequence());
+        buffer.putLong(store.maxBlindWriteVersion());
+      }
     }
   }
 
@@ -150,6 +161,11 @@ public final class UpdateCodec {
         yield new Update.SetFields(namesAndValues, getBoolean());
       }
       case DELETE_FIELDS -> new Update.DeleteFields(getList(this::getArray));
+      case STORE ->
+          new Update.Store(
+              getArray(),
+              new KeyAttributes(KEY_TYPES.get(buffer.get()), buffer.getLong(), buffer.getLong()),
+              buffer.getLong());
       default -> throw new IllegalArgumentException("unknown update type " + type);
     };
   }

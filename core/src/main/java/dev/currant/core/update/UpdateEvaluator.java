@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.core.update.UpdateReply.Status;
 import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class UpdateEvaluator {
   private long deadlineMillis;
   private long sequence;
   private long version;
+  private long blindWriteVersion;
   private boolean changed;
 
   /**
@@ -52,6 +54,7 @@ public final class UpdateEvaluator {
     deadlineMillis = value == null ? NO_DEADLINE : base.deadlineMillis();
     sequence = base.sequence();
     version = base.version();
+    blindWriteVersion = base.blindWriteVersion();
     if (deadlineMillis != NO_DEADLINE && deadlineMillis <= unixMillis) {
       storeString(null);
       version = stamp;
@@ -70,6 +73,7 @@ public final class UpdateEvaluator {
 
     decision.mutation.run();
     version = newVersion;
+    blindWriteVersion = update.isBlindWrite() ? newVersion : blindWriteVersion;
     changed = true;
     return decision.reply.withVersion(newVersion);
   }
@@ -87,7 +91,7 @@ public final class UpdateEvaluator {
 
   public KeyState getState() {
     byte[] encoded = fields == null ? value : HashCodec.encodeFields(fields);
-    return new KeyState(encoded, isHash(), deadlineMillis, sequence, version);
+    return new KeyState(encoded, isHash(), deadlineMillis, sequence, version, blindWriteVersion);
   }
 
   /**
@@ -118,6 +122,7 @@ public final class UpdateEvaluator {
       case Update.Expire expire -> decideExpire(expire);
       case Update.SetFields setFields -> decideSetFields(setFields);
       case Update.DeleteFields deleteFields -> decideDeleteFields(deleteFields.names());
+      case Update.Store store -> decideStore(store);
     };
   }
 
@@ -129,6 +134,7 @@ public final class UpdateEvaluator {
       case Update.Increment increment -> increment.field() == null ? isHash() : isString;
       case Update.Expire expire -> isHash() && expire.returnsValue();
       case Update.SetFields _, Update.DeleteFields _ -> isString;
+      case Update.Store _ -> false;
     };
   }
 
@@ -154,6 +160,22 @@ public final class UpdateEvaluator {
           sequence = update.sequence();
           storeString(update.value());
           storeExpiry(update.expiry());
+        });
+  }
+
+  private Decision decideStore(Update.Store update) {
+    KeyAttributes attributes = update.attributes();
+    return changeRowIf(
+        blindWriteVersion <= update.maxBlindWriteVersion(),
+        update,
+        () -> {
+          sequence = attributes.sequence();
+          storeString(attributes.isDeleted() ? null : update.value());
+          hashBytes = attributes.isHash() ? update.value().length : 0;
+          storeExpiry(
+              attributes.hasDeadline()
+                  ? new Expiry(Expiry.Kind.ABSOLUTE, attributes.deadlineMillis())
+                  : Expiry.NONE);
         });
   }
 

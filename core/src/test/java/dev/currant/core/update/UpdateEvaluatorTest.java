@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.currant.core.update.Update.Condition;
 import dev.currant.core.update.UpdateReply.Status;
 import dev.currant.protocol.HashCodec;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -53,7 +54,8 @@ class UpdateEvaluatorTest {
     UpdateEvaluator evaluator = createEvaluator("7", STAMP_MILLIS, 5);
 
     assertThat(evaluator.isChanged()).isTrue();
-    assertThat(evaluator.getState()).isEqualTo(new KeyState(null, false, NO_DEADLINE, 5, STAMP));
+    assertThat(evaluator.getState())
+        .isEqualTo(new KeyState(null, false, NO_DEADLINE, 5, STAMP, BASE_VERSION));
     assertThat(createEvaluator("7", STAMP_MILLIS + 1, 5).isChanged()).isFalse();
   }
 
@@ -69,6 +71,23 @@ class UpdateEvaluatorTest {
 
     evaluator.applyUpdate(createReplace("plain", ANY_VERSION, NO_SEQUENCE), 48);
     assertThat(evaluator.getState().sequence()).isEqualTo(NO_SEQUENCE);
+  }
+
+  @Test
+  void storeAppliesUnlessABlindWriteFollowedItsBound() {
+    UpdateEvaluator evaluator = createEvaluator("7", STAMP_MILLIS + 1, 5);
+    byte[] hash = {1, 'f', 1, 'v'};
+    Update store = new Update.Store(hash, KeyAttributes.parseText("hash"), BASE_VERSION);
+    evaluator.applyUpdate(new Update.Increment(null, 1), 16);
+    evaluator.applyUpdate(createReplace("compared", 16, NO_SEQUENCE), 24);
+
+    assertThat(evaluator.applyUpdate(store, 32).isApplied()).isTrue();
+    assertThat(evaluator.getState())
+        .usingRecursiveComparison()
+        .isEqualTo(new KeyState(hash, true, NO_DEADLINE, NO_SEQUENCE, 32, 32));
+    assertThat(evaluator.applyUpdate(store, 40).isApplied()).isFalse();
+    evaluator.applyUpdate(createReplace("blind", ANY_VERSION, 9), 48);
+    assertThat(evaluator.getState().blindWriteVersion()).isEqualTo(48);
   }
 
   @Test
@@ -98,6 +117,8 @@ class UpdateEvaluatorTest {
             new Update.Increment(encodeText("stock"), -1, 0, 7),
             new Update.Expire(expiry, Update.Expire.IF_EARLIER, true),
             createFieldWrite("a", 3),
+            new Update.Store(
+                encodeText("row"), KeyAttributes.parseText("deadline=5 sequence=6"), 7),
             new Update.DeleteFields(List.of(encodeText("a"), encodeText("b"))));
     byte[] encoded = UpdateCodec.encodeUpdates(updates);
 
@@ -143,7 +164,8 @@ class UpdateEvaluatorTest {
 
   private static UpdateEvaluator createEvaluator(String value, long deadlineMillis, long sequence) {
     return new UpdateEvaluator(
-        new KeyState(encodeText(value), false, deadlineMillis, sequence, BASE_VERSION),
+        new KeyState(
+            encodeText(value), false, deadlineMillis, sequence, BASE_VERSION, BASE_VERSION),
         STAMP,
         STAMP / 1_000_000);
   }

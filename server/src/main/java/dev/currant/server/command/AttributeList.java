@@ -2,7 +2,6 @@ package dev.currant.server.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.currant.protocol.HashCodec;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
@@ -32,10 +31,8 @@ final class AttributeList {
       for (String text : texts) {
         KeyAttributes attributes = KeyAttributes.parseText(text);
         int valueIndex = firstIndex + 2 * attributeList.size() + 1;
-        if (attributes.isHash()) {
-          HashCodec.decodeFields(arguments.copyBytes(valueIndex));
-        } else if (attributes.isDeleted() && arguments.getLength(valueIndex) > 0) {
-          throw new IllegalArgumentException("the value of a deleted key must be empty");
+        if (attributes.type() != KeyAttributes.Type.STRING) {
+          attributes.checkValue(arguments.copyBytes(valueIndex));
         }
         attributeList.add(attributes);
       }

@@ -64,6 +64,7 @@ enum CommandType {
   HDEL(-3, Access.WRITE, 1, 1, 1),
   HINCRBY(4, Access.WRITE, 1, 1, 1),
   CINCRBY(-3, Access.WRITE, 1, 1, 1),
+  CSTORE(5, Access.WRITE, 1, 1, 1),
   CUPDATE(-4, Access.WRITE, 3, 3, 1),
   UPDATEGROUP(-4, Access.WRITE, 1, 1, 1),
   CANCELWRITE(2, Role.READ_WRITE),

@@ -45,6 +45,7 @@ final class OptionParser {
     FIRSTAFTER,
     MAXVERSION,
     MAXVALUE,
+    WITHMETADATA,
     LOCAL,
     EPOCH,
     MONOTONIC,
@@ -168,6 +169,7 @@ final class OptionParser {
             && option != Option.LOCAL
             && option != Option.MONOTONIC
             && option != Option.TOKENLESS
+            && option != Option.WITHMETADATA
             && option != Option.BULK
             && option != Option.BACKFILL;
     if (takesValue) {
@@ -214,6 +216,12 @@ final class OptionParser {
           settings.senderEpoch =
               (int) arguments.parseInteger(index + 1, "EPOCH", 0, Integer.MAX_VALUE);
       case MAXVALUE -> parseMaxValue(index + 1);
+      case WITHMETADATA -> {
+        if (!acceptsFallback || settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE) {
+          throw new CommandException("option WITHMETADATA must follow MAXVALUE in CGET or CMGET");
+        }
+        settings.requestsMetadata = true;
+      }
       case FALLBACK -> {
         requireFallbackSupport();
         long millis = arguments.parseInteger(index + 1, "FALLBACK", 0, Limits.MAX_DEADLINE_MILLIS);

@@ -63,8 +63,12 @@ final class ReplyRow extends Row {
     }
 
     discardItem();
-    query.writeItem(
-        writer, valueBuffer, valueLength, isHash(), getDeadlineMillis(), getOriginalVersion());
+    if (query.requestsMetadata()) {
+      query.writeMetadataItem(writer, valueBuffer, valueLength, createMetadata());
+    } else {
+      query.writeItem(
+          writer, valueBuffer, valueLength, isHash(), getDeadlineMillis(), getOriginalVersion());
+    }
   }
 
   void discardItem() {

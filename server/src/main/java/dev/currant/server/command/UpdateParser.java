@@ -7,9 +7,11 @@ import dev.currant.core.update.Update.Condition;
 import dev.currant.core.update.Update.Expire;
 import dev.currant.core.update.UpdateEvaluator;
 import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.server.request.UpdateFormat;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ final class UpdateParser {
             arguments.copyRange(index, endIndex), type == CommandType.HSETNX);
       }
       case HDEL -> new Update.DeleteFields(arguments.copyRange(index, endIndex));
+      case CSTORE -> parseStore(index);
       default -> throw new CommandException(type + " is not one of Valkey's update commands");
     };
   }
@@ -104,6 +107,18 @@ final class UpdateParser {
         options.expectedValue,
         options.returnsValue,
         options.parseExpiry());
+  }
+
+  private Update parseStore(int valueIndex) {
+    long maxVersion = arguments.parseInteger(valueIndex + 2, "max_version", 0, Long.MAX_VALUE);
+    try {
+      KeyAttributes attributes =
+          KeyAttributes.parseText(
+              new String(arguments.copyBytes(valueIndex + 1), StandardCharsets.US_ASCII));
+      return new Update.Store(arguments.copyBytes(valueIndex), attributes, maxVersion);
+    } catch (IllegalArgumentException exception) {
+      throw new CommandException("CSTORE: " + exception.getMessage());
+    }
   }
 
   private long parseDecrement(int index) {

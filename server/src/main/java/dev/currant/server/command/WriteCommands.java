@@ -1,6 +1,6 @@
 package dev.currant.server.command;
 
-import dev.currant.core.update.Expiry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
@@ -149,11 +149,7 @@ final class WriteCommands {
   }
 
   private static boolean isPlainWrite(Update.Replace replace) {
-    return replace.condition() == Update.Condition.ALWAYS
-        && !replace.returnsValue()
-        && replace.expiry().kind() != Expiry.Kind.KEEP
-        && replace.expectedVersion() == Update.Replace.ANY_VERSION
-        && replace.sequence() == KeyState.NO_SEQUENCE;
+    return replace.isBlindWrite() && replace.sequence() == KeyState.NO_SEQUENCE;
   }
 
   private void checkPlainWrite(ClientSession session, boolean hasValues) {
@@ -235,6 +231,11 @@ final class WriteCommands {
       throw new CommandException("option FIRSTAFTER needs REQUESTID");
     }
     requireFinalizedUpgrade();
+    if (updates.stream().anyMatch(Update.Store.class::isInstance)
+        && !dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4)) {
+      // The node may be about to learn the level from its peers.
+      throw new CommandException(ErrorCode.UNAVAILABLE, "CSTORE needs feature level 3");
+    }
     checkUpdateSize(UpdateGroup.measureUpdates(updates));
     refuseExcessWrite(session);
 

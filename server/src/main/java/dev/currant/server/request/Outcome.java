@@ -5,6 +5,7 @@ import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.ReadPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class Outcome {
   /** See {@link RowAttributes#originalVersion}. */
   final long originalVersion;
 
+  /** Null unless the read has the option {@code WITHMETADATA}. */
+  final @Nullable KeyMetadata metadata;
+
   final int confidenceBillionths;
   final ReadPath path;
 
@@ -47,6 +51,7 @@ final class Outcome {
     this.isHash = false;
     this.deadlineMillis = KeyState.NO_DEADLINE;
     this.originalVersion = RowAttributes.NO_ORIGINAL_VERSION;
+    this.metadata = null;
     this.confidenceBillionths = 0;
     this.path = ReadPath.QUORUM;
   }
@@ -59,6 +64,7 @@ final class Outcome {
       boolean isHash,
       long deadlineMillis,
       long originalVersion,
+      @Nullable KeyMetadata metadata,
       int confidenceBillionths,
       ReadPath path) {
     this.errorCode = null;
@@ -70,12 +76,14 @@ final class Outcome {
     this.isHash = isHash;
     this.deadlineMillis = deadlineMillis;
     this.originalVersion = originalVersion;
+    this.metadata = metadata;
     this.confidenceBillionths = confidenceBillionths;
     this.path = path;
   }
 
   /** May keep the buffer of {@code row}. */
-  static Outcome createRead(Row row, int confidenceBillionths, ReadPath path) {
+  static Outcome createRead(
+      Row row, boolean withMetadata, int confidenceBillionths, ReadPath path) {
     byte[] value = null;
     if (!row.isValueOmitted()) {
       value = row.valueLength == row.valueBuffer.length ? row.valueBuffer : row.copyValue();
@@ -87,6 +95,7 @@ final class Outcome {
         row.isHash(),
         row.getDeadlineMillis(),
         row.getOriginalVersion(),
+        withMetadata ? row.createMetadata() : null,
         confidenceBillionths,
         path);
   }
@@ -111,6 +120,7 @@ final class Outcome {
         isHash,
         deadlineMillis,
         originalVersion,
+        metadata,
         newBillionths,
         newPath);
   }

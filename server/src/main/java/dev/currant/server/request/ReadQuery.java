@@ -5,6 +5,7 @@ import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.server.resp.RespWriter;
 import java.util.List;
 
@@ -18,6 +19,7 @@ public final class ReadQuery {
   private List<byte[]> fieldNames = List.of();
   private int maxValueBytes;
   private boolean withAttributes;
+  private boolean withMetadata;
 
   public ReadQuery(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -29,6 +31,12 @@ public final class ReadQuery {
     fieldNames = newFieldNames;
     maxValueBytes = settings.maxReplyValueBytes;
     withAttributes = settings.repliesWithAttributes();
+    withMetadata = settings.requestsMetadata;
+  }
+
+  /** Returns whether each row needs {@link #writeMetadataItem} instead of {@link #writeItem}. */
+  public boolean requestsMetadata() {
+    return withMetadata;
   }
 
   public ReadFormat getFormat() {
@@ -53,7 +61,8 @@ public final class ReadQuery {
   public boolean showsStoredValue(boolean isHash, long deadlineMillis, long originalVersion) {
     return !isHash
         && (!withAttributes
-            || (deadlineMillis == KeyState.NO_DEADLINE
+            || (!withMetadata
+                && deadlineMillis == KeyState.NO_DEADLINE
                 && originalVersion == RowAttributes.NO_ORIGINAL_VERSION));
   }
 
@@ -112,6 +121,19 @@ public final class ReadQuery {
       }
       default -> writeHashItem(writer, new HashReplies(writer, buffer, Math.max(0, length)));
     }
+  }
+
+  /** As {@link #writeItem}, for a {@code CGET} or {@code CMGET} with {@code WITHMETADATA}. */
+  public void writeMetadataItem(
+      RespWriter writer, byte[] buffer, int length, KeyMetadata metadata) {
+    format.writeItemHeader(writer);
+    writer.writeArrayHeader(6);
+    writeString(writer, buffer, length);
+    writer.writeInteger(metadata.attributes().isHash() ? 1 : 0);
+    writer.writeInteger(metadata.attributes().deadlineMillis());
+    writer.writeInteger(metadata.writeVersion());
+    writer.writeInteger(metadata.attributes().sequence());
+    writer.writeInteger(metadata.blindWriteVersion());
   }
 
   /** A near cache, which sends no {@code MAXVALUE}, compares a deadline with the token's clock. */

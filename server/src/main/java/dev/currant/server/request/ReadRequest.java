@@ -228,13 +228,17 @@ public final class ReadRequest extends KeyRequest {
   private void writeItem(RespWriter writer, Outcome outcome) {
     existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
     byte[] value = outcome.value == null ? NO_BYTES : outcome.value;
-    query.writeItem(
-        writer,
-        value,
-        outcome.valueLength,
-        outcome.isHash,
-        outcome.deadlineMillis,
-        outcome.originalVersion);
+    if (outcome.metadata != null) {
+      query.writeMetadataItem(writer, value, outcome.valueLength, outcome.metadata);
+    } else {
+      query.writeItem(
+          writer,
+          value,
+          outcome.valueLength,
+          outcome.isHash,
+          outcome.deadlineMillis,
+          outcome.originalVersion);
+    }
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(writer, outcome.version, outcome.confidenceBillionths, outcome.path);
     }

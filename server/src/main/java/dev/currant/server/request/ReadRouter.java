@@ -199,7 +199,9 @@ public final class ReadRouter {
       operation.refused = result.refused;
       operation.waitReason = result.waitReason;
       int confidence = Confidence.roundDown(result.confidence);
-      Outcome outcome = Outcome.createRead(result.row, confidence, result.path);
+      Outcome outcome =
+          Outcome.createRead(
+              result.row, operation.request.settings.requestsMetadata, confidence, result.path);
       if (outcome.isValueOmitted()) {
         operation.valueFetcher = () -> fetchValue(outcome);
       }
@@ -259,7 +261,8 @@ public final class ReadRouter {
     private Outcome admitRow(Outcome gated, Row row) {
       Outcome admitted =
           operation.request.admitOutcome(
-              Outcome.createRead(row, gated.confidenceBillionths, gated.path),
+              Outcome.createRead(
+                  row, gated.metadata != null, gated.confidenceBillionths, gated.path),
               operation.preallocatedBytes);
       operation.preallocatedBytes = Math.max(operation.preallocatedBytes, admitted.valueLength);
       return admitted;

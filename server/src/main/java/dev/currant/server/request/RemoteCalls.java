@@ -10,6 +10,7 @@ import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
@@ -297,6 +298,9 @@ final class RemoteCalls {
     // A read with MAXVALUE renews no error budget: its target cannot know that a client gets it.
     addArgument("MAXVALUE");
     addArgument(Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read)));
+    if (settings.requestsMetadata) {
+      addArgument("WITHMETADATA");
+    }
     addArgument("CONFIDENCE");
     writer.writeConfidence(settings.confidenceBillionths);
     argumentCount++;
@@ -467,12 +471,23 @@ final class RemoteCalls {
     boolean isHash = false;
     long deadlineMillis = KeyState.NO_DEADLINE;
     long originalVersion = RowAttributes.NO_ORIGINAL_VERSION;
+    KeyMetadata metadata = null;
     if (value.isArray()) {
       if (value.getElements().size() > 3) {
         originalVersion = Long.parseLong(value.getElement(3).getText());
       }
       isHash = value.getElement(1).getText().equals("1");
       deadlineMillis = Long.parseLong(value.getElement(2).getText());
+      if (value.getElements().size() > 4) {
+        metadata =
+            KeyMetadata.createFromFields(
+                !value.getElement(0).isNil(),
+                isHash,
+                deadlineMillis,
+                /* sequence= */ Long.parseLong(value.getElement(4).getText()),
+                /* writeVersion= */ originalVersion,
+                /* blindWriteVersion= */ Long.parseLong(value.getElement(5).getText()));
+      }
       value = value.getElement(0);
     }
 
@@ -482,7 +497,15 @@ final class RemoteCalls {
             ? bytes.length
             : value.isNil() ? Row.NO_VALUE : Integer.parseInt(value.getText());
     return new Outcome(
-        version, bytes, length, isHash, deadlineMillis, originalVersion, billionths, path);
+        version,
+        bytes,
+        length,
+        isHash,
+        deadlineMillis,
+        originalVersion,
+        metadata,
+        billionths,
+        path);
   }
 
   static long parseVersion(Reply reply) {

@@ -65,6 +65,9 @@ public final class RequestSettings {
   /** The reply has the length of a longer value instead of the value. */
   public int maxReplyValueBytes;
 
+  /** Whether the read has the option {@code WITHMETADATA}. */
+  public boolean requestsMetadata;
+
   /** The client's {@code CLOCK}, which a forwarded request carries as {@code ORIGINCLOCK}. */
   public long originClockNanos;
 
@@ -97,6 +100,7 @@ public final class RequestSettings {
     local = false;
     senderEpoch = 0;
     maxReplyValueBytes = NO_MAX_VALUE;
+    requestsMetadata = false;
     monotonic = false;
     holdsInTakeover = false;
     explicitToken = false;
@@ -130,6 +134,7 @@ public final class RequestSettings {
     local = source.local;
     senderEpoch = source.senderEpoch;
     maxReplyValueBytes = source.maxReplyValueBytes;
+    requestsMetadata = source.requestsMetadata;
     monotonic = source.monotonic;
     holdsInTakeover = source.holdsInTakeover;
     explicitToken = source.explicitToken;
@@ -204,6 +209,7 @@ public final class RequestSettings {
     copy.usesLeases = usesLeases;
     copy.requestsAttributes = requestsAttributes;
     copy.maxReplyValueBytes = maxReplyValueBytes;
+    copy.requestsMetadata = requestsMetadata;
     copy.monotonic = monotonic;
     copy.holdsInTakeover = holdsInTakeover;
     copy.explicitToken = explicitToken;

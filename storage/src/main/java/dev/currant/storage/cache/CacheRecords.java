@@ -187,7 +187,9 @@ final class CacheRecords {
         PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.DEADLINE_OFFSET),
         PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeSequenceOffset(flags)),
         PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeOriginalVersionOffset(flags)),
-        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeFinalLeadOffset(flags)));
+        PROCESS_MEMORY.get(ROW_HEADER_FIELD, start + RowHeader.computeFinalLeadOffset(flags)),
+        PROCESS_MEMORY.get(
+            ROW_HEADER_FIELD, start + RowHeader.computeBlindWriteVersionOffset(flags)));
     return RowHeader.computeSize(flags);
   }
 

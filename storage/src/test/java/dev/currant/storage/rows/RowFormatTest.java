@@ -32,7 +32,7 @@ class RowFormatTest {
     List<Entry> entries = new ArrayList<>();
     long version = 0;
     RowAttributes attributes = RowAttributes.NONE;
-    for (int bits = 0; bits < 32; bits++) {
+    for (int bits = 0; bits < 64; bits++) {
       attributes =
           new RowAttributes(
               (bits & 1) != 0,
@@ -41,7 +41,8 @@ class RowFormatTest {
               (bits & 12) == 12,
               (bits & 16) == 0 ? RowAttributes.NO_SEQUENCE : bits - 16,
               (bits & 9) == 9 ? version : RowAttributes.NO_ORIGINAL_VERSION,
-              (bits & 14) == 14 ? -3_600_000 : 0);
+              (bits & 14) == 14 ? -3_600_000 : 0,
+              (bits & 33) == 33 ? version / 2 : RowAttributes.NO_BLIND_WRITE_VERSION);
       entries.add(new Entry(KEY, null, version += 8, attributes));
       entries.add(new Entry(KEY, new byte[0], version += 8, attributes));
       entries.add(new Entry(KEY, VALUE, version += 8, attributes));

@@ -35,13 +35,16 @@ final class ReadOptionEncoder {
   }
 
   static int countWriteVersionArguments(RequestOptions options) {
-    return options.fetchesWriteVersion() ? 2 : 0;
+    return (options.fetchesWriteVersion() ? 2 : 0) + (options.fetchesMetadata() ? 1 : 0);
   }
 
   /** Only reads of whole rows take this option. */
   static void encodeWriteVersionOption(RequestOptions options, RespEncoder writer) {
     if (options.fetchesWriteVersion()) {
       writer.writeRaw(ROW_ATTRIBUTES);
+    }
+    if (options.fetchesMetadata()) {
+      writer.writeBulk("WITHMETADATA");
     }
   }
 

@@ -13,6 +13,7 @@ import dev.currant.client.internal.session.ShardToken;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.RespEncoder;
@@ -271,7 +272,8 @@ public abstract class Request extends RoutedRequest<Request> {
 
   /**
    * Reads an answer. With leases or {@code MAXVALUE}, its value may be {@code [value, isHash,
-   * deadline]}, and for a rewrite {@code [value, isHash, deadline, write version]}.
+   * deadline]}, and for a rewrite {@code [value, isHash, deadline, write version]}. {@code
+   * WITHMETADATA} adds the sequence number and the blind write version.
    */
   final ReadResult readAnswer(RespReader reader) throws ProtocolException {
     ReadResult answer = decodeAnswer(reader);
@@ -293,21 +295,34 @@ public abstract class Request extends RoutedRequest<Request> {
       return ReplyElements.readMetadata(
           reader, ReplyElements.readHash(reader, elementCount, value), /* isHash= */ true);
     }
-    if (elementCount != 3 && elementCount != 4) {
+    if (elementCount != 3 && elementCount != 4 && elementCount != 6) {
       throw new ProtocolException("a value with attributes has " + elementCount + " elements");
     }
     KeyAttributes.Type type =
         reader.readInteger() == 0 ? KeyAttributes.Type.STRING : KeyAttributes.Type.HASH;
     KeyAttributes attributes =
         new KeyAttributes(type, reader.readInteger(), KeyAttributes.NO_SEQUENCE);
-    long writeVersion = elementCount == 4 ? reader.readSignedInteger() : Versions.MAX_VERSION;
+    long writeVersion = elementCount > 3 ? reader.readSignedInteger() : Versions.MAX_VERSION;
+    long sequence = elementCount > 4 ? reader.readSignedInteger() : KeyAttributes.NO_SEQUENCE;
+    long blindWriteVersion =
+        elementCount > 4 ? reader.readSignedInteger() : Versions.toUpperBound(writeVersion);
     long version = reader.readVersion();
+    KeyMetadata metadata =
+        options.fetchesWriteVersion()
+            ? KeyMetadata.createFromFields(
+                value != null,
+                attributes.isHash(),
+                attributes.deadlineMillis(),
+                sequence,
+                Math.min(version, writeVersion),
+                Math.min(Versions.toUpperBound(version), blindWriteVersion))
+            : null;
     ReadResult answer =
         new ReadResult(
             value,
             attributes.isHash(),
             version,
-            Math.min(version, writeVersion),
+            metadata,
             reader.readConfidence(),
             reader.readPath());
     if (attributesByAnswer == null) {

@@ -110,7 +110,10 @@ final class JobOperator {
             scenario.mode(),
             purgedKeyPolicy,
             scenario.maxRowsPerSecond(),
-            /* trustsRemovedShards= */ true);
+            /* trustsRemovedShards= */ true,
+            line -> {
+              throw new Violation("UNEXPECTED_ERROR", "the import cannot settle the key " + line);
+            });
     Importer.Summary summary =
         new Importer(client, process, job, options, scenario.batchRowCount()).importRows(reader);
     context.trace().logLine("import ends with " + summary);
