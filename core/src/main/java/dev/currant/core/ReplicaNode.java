@@ -299,7 +299,7 @@ public final class ReplicaNode implements Replica {
 
   @Override
   public long getShardClock() {
-    return local.clock.readClock();
+    return local.getShardClockAt(local.getNowNanos());
   }
 
   @Override

@@ -48,6 +48,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   /** A row whose deadline is at most this clock may have expired before the read started. */
   private long startClock;
 
+  /** A row whose final deadline is at most this clock had expired when the read started. */
+  private long expiredClock;
+
   /** Read after {@link #startClock}, and fixed with it, so that a clock step changes no verdict. */
   private long shardLeadMillis;
 
@@ -80,6 +83,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     }
     this.timeoutEndNanos = arrivalNanos + this.options.timeoutNanos;
     this.startClock = context.shared.gate.expiryClock.getHighestClock(arrivalNanos);
+    this.expiredClock =
+        context.shared.gate.expiryClock.getExpiredClock(options.quorum, arrivalNanos);
     this.shardLeadMillis = context.getShardLeadMillis(arrivalNanos);
     this.callback = callback;
     this.waitStartNanos = arrivalNanos;
@@ -264,13 +269,19 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         this);
   }
 
-  /** Runs {@code onRead} once the row either has not reached its deadline, or has a final one. */
+  /**
+   * Runs {@code onRead} once the row either has not reached its deadline, or had expired when the
+   * read started. The gate covers no write after that start, so after a later expiry the key may
+   * never have been missing.
+   */
   private void checkDeadline(Runnable onRead) {
     Row row = result.row;
     if (!row.hasDeadline() || options.includesExpiredRows || !check.isSlotServed(row)) {
       onRead.run();
     } else if (isPastDeadline() && !row.isDeadlineFinal()) {
       awaitRewrite(onRead);
+    } else if (isPastDeadline() && row.getDeadlineClock(shardLeadMillis) > expiredClock) {
+      awaitExpiry(this::restartRead);
     } else if (!isPastDeadline()
         && row.getDeadlineClock(shardLeadMillis) <= context.getUnexpiredClock(arrivalNanos)) {
       restartRead();
@@ -289,10 +300,11 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         && !options.includesExpiredRows;
   }
 
-  /** The deadline has come during the read. A write that the gate did not cover may precede it. */
+  /** Call it if the deadline has come during the read. */
   private void restartRead() {
     startClock = context.getUnexpiredClock(context.shared.local.getNowNanos());
     arrivalNanos = context.shared.local.getNowNanos();
+    expiredClock = context.shared.gate.expiryClock.getExpiredClock(options.quorum, arrivalNanos);
     shardLeadMillis = context.getShardLeadMillis(arrivalNanos);
     options.timeoutNanos = Math.max(0, timeoutEndNanos - arrivalNanos);
     options.provenByEcho = false;
@@ -333,15 +345,17 @@ final class AsyncRead implements RequestCallback<ReadResult> {
       onSuccess(result);
       return;
     }
-    beginWait(WaitReason.EXPIRY);
-    context.unsettledReads.addRead(
-        this::computeExpiryCheckNanos,
-        timeoutEndNanos,
+    awaitExpiry(
         () -> {
           result.markExpired();
           onSuccess(result);
-        },
-        this::failExpiryWait);
+        });
+  }
+
+  private void awaitExpiry(Runnable onExpired) {
+    beginWait(WaitReason.EXPIRY);
+    context.unsettledReads.addRead(
+        this::computeExpiryCheckNanos, timeoutEndNanos, onExpired, this::failExpiryWait);
   }
 
   private long computeExpiryCheckNanos() {

@@ -92,20 +92,22 @@ final class ExpiryClock {
     return nanos + highestOffsetNanos;
   }
 
-  /** Returns the local time from which the clocks of W voters are past {@code deadlineClock}. */
-  long getExpiryNanos(long deadlineClock) {
-    return deadlineClock - quorumOffsetNanos;
+  /**
+   * Returns a clock that W voters have reached at the local time {@code nanos}. A {@code quorum}
+   * read also needs a proof without clocks. So does every read if writes need all voters: a voter
+   * then answers without its peers, and may not notice that its clock has stopped.
+   */
+  long getExpiredClock(boolean quorum, long nanos) {
+    boolean needsProof = quorum || local.config.writeQuorum() == local.config.replicaCount();
+    return Math.min(nanos + quorumOffsetNanos, needsProof ? reachedClock : Long.MAX_VALUE);
   }
 
   /**
    * Returns whether a read may report the expiry now. If so, every token from now on covers {@code
-   * deadlineClock}. A {@code quorum} read also needs a proof without clocks. So does every read if
-   * writes need all voters: a voter then answers without its peers, and may not notice that its
-   * clock has stopped.
+   * deadlineClock}.
    */
   boolean tryConfirmExpiry(long deadlineClock, boolean quorum, long nowNanos) {
-    boolean needsProof = quorum || local.config.writeQuorum() == local.config.replicaCount();
-    if (nowNanos < getExpiryNanos(deadlineClock) || (needsProof && reachedClock < deadlineClock)) {
+    if (getExpiredClock(quorum, nowNanos) < deadlineClock) {
       return false;
     }
     local.clock.observeClock(deadlineClock);

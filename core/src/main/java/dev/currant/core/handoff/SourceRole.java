@@ -166,6 +166,12 @@ final class SourceRole implements MoveRole {
             ? proposeOutcome(state, 0, nowNanos)
             : null;
       }
+      // A destination whose time leads would report these rows as expired while this shard has
+      // them.
+      if (!local.finalDeadlines.arePassedAt(
+          move.slots(), nowNanos + local.clock.getShardOffsetNanos())) {
+        return null;
+      }
       MoveState withPurges =
           state
               .replaceLossSequence(lossSequence)

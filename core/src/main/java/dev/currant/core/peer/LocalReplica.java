@@ -5,6 +5,7 @@ import dev.currant.core.api.ReplicaState;
 import dev.currant.core.due.RecentInstalls;
 import dev.currant.core.due.RecentVersions;
 import dev.currant.core.lease.LeaseGrantor;
+import dev.currant.core.move.FinalDeadlines;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.purge.InstallHistory;
@@ -37,6 +38,7 @@ public final class LocalReplica {
   public final RecentInstalls recentInstalls;
   public final RecentVersions recentVersions;
   public final CommitClocks commitClocks;
+  public final FinalDeadlines finalDeadlines = new FinalDeadlines();
 
   /** Whether the disk had every row that an earlier incarnation can have returned. */
   public final boolean startedIsolated;
@@ -79,7 +81,7 @@ public final class LocalReplica {
     this.environment = environment;
     this.blockCompressor = new BlockCompressor(environment.featureLevel());
     this.clock = new HybridClock(environment.clock(), recovered.clock());
-    this.deadlineClock = new DeadlineClock(clock);
+    this.deadlineClock = new DeadlineClock(clock, this::getShardClockAt);
     this.wallClocks = new VoterWallClocks(config.replicaCount(), config.replicaIndex());
     this.startClock = recovered.clock() + HybridClock.RESERVATION_NANOS;
     this.leases = new LeaseGrantor(config, getNowNanos());
@@ -127,6 +129,11 @@ public final class LocalReplica {
    */
   public long getSessionClock() {
     return config.isReadReplica() ? highestVoterClock.get() : clock.getLastClock();
+  }
+
+  /** Returns the voters' clock at the monotonic time {@code nanos}, as known here. Thread-safe. */
+  public long getShardClockAt(long nanos) {
+    return Math.max(getSessionClock(), nanos + clock.getShardOffsetNanos());
   }
 
   /** Returns how long a healthy peer can take to flush and answer what it has received. */

@@ -44,13 +44,16 @@ public final class WallClockQuorum {
     this.estimatedOffsets = new long[local.config.replicaCount()];
   }
 
-  /** A read replica adjusts only its deadline clock. */
+  /** A read replica takes the shard's time from the voters, and not from their wall clocks. */
   public void adjustClocks(long nowNanos) {
     boolean stepping = nowNanos < steppingEndNanos && !local.config.isReadReplica();
     if (!stepping && nowNanos < nextUpdateNanos) {
       return;
     }
     nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
+    if (local.config.isReadReplica()) {
+      limitToVoterTime(nowNanos);
+    }
     int majorityCount = local.config.replicaCount() / 2 + 1;
     int majorityIndex = collectSortedOffsets(nowNanos) - majorityCount;
     if (majorityIndex < 0) {
@@ -86,6 +89,31 @@ public final class WallClockQuorum {
               Math.min(steppingEndNanos, nowNanos + (measured ? 0 : MAX_MEASUREMENT_NANOS));
         }
       }
+    }
+  }
+
+  /**
+   * The voters' packets only raise a read replica's shard time. Without this limit, it would keep
+   * the gain of its own oscillator, and any lead that the voters have lost.
+   */
+  private void limitToVoterTime(long nowNanos) {
+    long highestOffset = NO_OFFSET;
+    for (Peer peer : peers) {
+      PeerStatus status = peer.getStatus();
+      long sample = peer.clock.getReport(nowNanos);
+      if (status != null && peer.isReachableVoter(nowNanos) && sample != WindowedMaximum.EMPTY) {
+        if (!peer.clock.hasOffset(nowNanos)) {
+          return;
+        }
+        highestOffset =
+            Math.max(
+                highestOffset,
+                status.shardOffsetNanos()
+                    + Math.max(sample, peer.clock.getHighestOffset(nowNanos)));
+      }
+    }
+    if (highestOffset != NO_OFFSET) {
+      local.clock.lowerShardOffset(highestOffset);
     }
   }
 

@@ -38,6 +38,7 @@ final class RowInstaller {
       local.recentVersions.recordInstallation(payload, dueTime, local.getNowNanos());
       installOrDeferRows(payload);
       local.leases.recordInstallation(payload);
+      local.finalDeadlines.recordInstallation(payload);
       local.installationListener.accept(payload);
       local.installHistory.recordInstallation(payload.getVersion());
       local.purgeBound.observeVersion(payload.getVersion());

@@ -1,6 +1,7 @@
 package dev.currant.core.time;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The Unix time by which keys expire. It is the shard's time, unless the wall clocks of a majority
@@ -25,12 +26,15 @@ public final class DeadlineClock {
   private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
   private final HybridClock shardClock;
+  private final LongUnaryOperator clockAtTime;
 
   /** The Unix time minus the local monotonic time. A step of the shard's time does not move it. */
   private volatile long unixOffsetNanos = UNKNOWN_OFFSET;
 
-  public DeadlineClock(HybridClock shardClock) {
+  /** {@code clockAtTime} returns the shard's clock at a local monotonic time. */
+  public DeadlineClock(HybridClock shardClock, LongUnaryOperator clockAtTime) {
     this.shardClock = shardClock;
+    this.clockAtTime = clockAtTime;
   }
 
   /**
@@ -56,12 +60,12 @@ public final class DeadlineClock {
 
   /** Returns the shard's time minus the Unix time; 0 while the shard follows its wall clocks. */
   public long getShardLeadMillis(long nowNanos) {
-    return computeLeadMillis(shardClock.getClockAt(nowNanos) - nowNanos);
+    return computeLeadMillis(clockAtTime.applyAsLong(nowNanos) - nowNanos);
   }
 
   /** Returns the Unix time at the monotonic time {@code nowNanos}. */
   public long getUnixNanos(long nowNanos) {
-    long clock = shardClock.getClockAt(nowNanos);
+    long clock = clockAtTime.applyAsLong(nowNanos);
     return clock - computeLeadMillis(clock - nowNanos) * Times.MILLISECOND;
   }
 

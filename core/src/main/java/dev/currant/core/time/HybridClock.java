@@ -119,6 +119,15 @@ public final class HybridClock {
     shardOffsetNanos.accumulateAndGet(offsetNanos, Math::max);
   }
 
+  /**
+   * Lowers the shard offset. Only a read replica may call it: no voter follows its time, and it
+   * stamps no write.
+   */
+  public void lowerShardOffset(long offsetNanos) {
+    causalOffsetNanos = Math.min(causalOffsetNanos, offsetNanos);
+    shardOffsetNanos.accumulateAndGet(offsetNanos, Math::min);
+  }
+
   /** Sets the shard offset that {@link #slewTowardWallClock} approaches. */
   public void setTargetOffset(long offsetNanos) {
     targetOffsetNanos = offsetNanos;

@@ -12,12 +12,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class OpenSeedTest {
   @ParameterizedTest
   @CsvSource({
-    "50044989, UNKNOWN_WRITE_ORDER, replaced write",
     "50044744, REGION_ORDER, follows the read",
-    "50045371, LINEARIZABILITY, was reached before",
     "50047817, EXPIRY, the row had expired",
     "50031432, EXPIRY, the row had expired",
-    "50000549, AVAILABILITY, BUSY writes arrive faster",
+    "50030557, AVAILABILITY, BUSY writes arrive faster",
     "773, AVAILABILITY, no sequencer answered",
     "50004368, AVAILABILITY, an atomic update of the key overtook",
     "50012248, UNEXPECTED_ERROR, the disk is stalled",
