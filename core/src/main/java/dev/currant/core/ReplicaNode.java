@@ -39,6 +39,7 @@ public final class ReplicaNode implements Replica {
   private final PacketReceiver receiver;
   private final PacketSender sender;
   private volatile boolean isolated;
+  private volatile boolean renewalImpossible;
 
   public ReplicaNode(
       ReplicaConfig config,
@@ -94,6 +95,10 @@ public final class ReplicaNode implements Replica {
     stepListener.run();
     parts.pauseRecovery.recordPoll(nowNanos);
     isolated = parts.peers.isIsolated(nowNanos) || parts.writes.health.hasStalledStreams();
+    renewalImpossible =
+        local.isVoting()
+            && 1 + parts.peers.countReachableVoters(nowNanos) < local.config.writeQuorum()
+            && parts.replicator.voterRules.getReservationCount() == 0;
     long nextReadNanos = parts.reads.pollReads(nowNanos);
     stepListener.run();
     parts.replicator.lossAgreement.pollAgreement(nowNanos);
@@ -249,6 +254,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public boolean isIsolated() {
     return isolated;
+  }
+
+  @Override
+  public boolean isRenewalImpossible() {
+    return renewalImpossible;
   }
 
   @Override

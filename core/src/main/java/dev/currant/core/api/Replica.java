@@ -115,6 +115,12 @@ public interface Replica {
    */
   boolean isIsolated();
 
+  /**
+   * Returns whether this voter reaches too few voters for a write, and knows of no update in
+   * progress, so that no deadline that has passed can be extended. Thread-safe.
+   */
+  boolean isRenewalImpossible();
+
   /** Returns whether a slow flush is in progress or has just ended. Thread-safe. */
   boolean isDiskSlow();
 

@@ -15,6 +15,7 @@ import dev.currant.server.security.User;
 import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.rows.RowScanner;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,8 @@ public final class ChangesRequest extends ShardPageRequest {
   }
 
   private static final long MAX_FLUSH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long TOMBSTONE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final boolean isFormerOwner;
   private final boolean isLogOnly;
@@ -100,7 +103,13 @@ public final class ChangesRequest extends ShardPageRequest {
               readRows(
                   replica,
                   () -> readPage(replica, clock),
-                  page -> completeLogPage(page, range.epoch())));
+                  page ->
+                      page.ifPresentOrElse(
+                          // The owner takes only the keys.
+                          logged ->
+                              completePage(
+                                  advanceCursor(range.epoch(), logged.position()), logged.rows()),
+                          this::handleExpiry)));
       return;
     }
     SlotMap map = dispatcher.shard.getSlotMap();
@@ -120,14 +129,7 @@ public final class ChangesRequest extends ShardPageRequest {
         && replica.instance().storage().changeReader().wasRebuiltAfter(range.position())) {
       readPeerLog(moved, span);
     } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
-      awaitFlush(
-          replica,
-          clock ->
-              readSpan(
-                  replica,
-                  span,
-                  () -> readPage(replica, clock),
-                  page -> completeLogPage(page, span.epoch())));
+      startLogPage(replica, span);
     } else if (!moved.isScanning() && map.hasPreviousOwner(slot, range.epoch())) {
       readFormerLog(moved, span, map.getPreviousOwner(slot), rowLimit);
     } else {
@@ -140,7 +142,71 @@ public final class ChangesRequest extends ShardPageRequest {
         moved.replica(),
         span,
         () -> moved.scanRows(rowLimit),
-        page -> page.ifPresentOrElse(this::completeMovedPage, this::handleExpiry));
+        page -> page.ifPresentOrElse(rows -> completeMovedPage(moved, rows), this::handleExpiry));
+  }
+
+  private void startLogPage(LocalReplicaView replica, SlotSpan span) {
+    ChangePosition position = cursor.getCurrentRange().position();
+    if (position.hasPassEnd() || position.equals(ChangePosition.NOW)) {
+      readLogPage(replica, span, page -> completeLogPage(replica, span, page));
+      return;
+    }
+    long nowNanos = dispatcher.getClock().getMonotonicNanos();
+    readLogPageAfterExpiries(
+        replica,
+        span,
+        position.findStartMillis(replica.instance().replica().getUnixMillis()),
+        nowNanos + (deadlineNanos - nowNanos) / 2);
+  }
+
+  /**
+   * An expiry is in the log only once its tombstone is. So the end of a pass is chosen when every
+   * key that had expired at {@code startMillis} has one. Until then, a page that reaches the end of
+   * the log is read again, up to {@code waitEndNanos}.
+   */
+  private void readLogPageAfterExpiries(
+      LocalReplicaView replica, SlotSpan span, long startMillis, long waitEndNanos) {
+    Consumer<ChangeReader.Page> completion = page -> completeLogPage(replica, span, page);
+    Consumer<ChangeReader.Page> openCompletion =
+        page -> {
+          boolean isAtEnd = page.position().isPassComplete();
+          if (isAtEnd && dispatcher.getClock().getMonotonicNanos() < waitEndNanos) {
+            var _ =
+                blockingTasks
+                    .ioExecutor()
+                    .schedule(
+                        () -> readLogPageAfterExpiries(replica, span, startMillis, waitEndNanos),
+                        TOMBSTONE_POLL_NANOS,
+                        TimeUnit.NANOSECONDS);
+          } else if (isAtEnd && page.rows().isEmpty()) {
+            completeError(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_UNCONFIRMED);
+          } else {
+            completion.accept(
+                new ChangeReader.Page(page.rows(), page.position().withOpenEnd(startMillis)));
+          }
+        };
+    ChangeReader reader = replica.instance().storage().changeReader();
+    if (reader.mayHaveOverdueRow(startMillis)) {
+      readSpan(
+          replica,
+          span,
+          () -> reader.hasOverdueRow(cursor.getCurrentRange(), startMillis),
+          isOverdue -> readLogPage(replica, span, isOverdue ? openCompletion : completion));
+    } else {
+      readLogPage(replica, span, completion);
+    }
+  }
+
+  private void readLogPage(
+      LocalReplicaView replica, SlotSpan span, Consumer<ChangeReader.Page> onRead) {
+    awaitFlush(
+        replica,
+        clock ->
+            readSpan(
+                replica,
+                span,
+                () -> readPage(replica, clock),
+                page -> page.ifPresentOrElse(onRead, this::handleExpiry)));
   }
 
   /** If every member was rebuilt after the cursor, only their rows have the changes. */
@@ -177,7 +243,7 @@ public final class ChangesRequest extends ShardPageRequest {
               () -> moved.lookUpRows(logged),
               page ->
                   page.ifPresentOrElse(
-                      this::completeMovedPage,
+                      rows -> completeMovedPage(moved, rows),
                       () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
         },
         (code, error) -> {
@@ -218,17 +284,21 @@ public final class ChangesRequest extends ShardPageRequest {
                     page.position()));
   }
 
-  private void completeLogPage(Optional<ChangeReader.Page> result, int epoch) {
-    result.ifPresentOrElse(
-        page ->
-            completePage(
-                cursor.advanceCursor(cursor.getCurrentRange().withPosition(epoch, page.position())),
-                page.rows()),
-        this::handleExpiry);
+  private ChangeCursor advanceCursor(int epoch, ChangePosition position) {
+    return cursor.advanceCursor(cursor.getCurrentRange().withPosition(epoch, position));
   }
 
-  private void completeMovedPage(MovedChanges.Page page) {
-    completePage(cursor.advanceCursor(page.nextRange()), page.rows());
+  private void completeLogPage(LocalReplicaView replica, SlotSpan span, ChangeReader.Page page) {
+    completeLocalPage(replica, advanceCursor(span.epoch(), page.position()), page.rows());
+  }
+
+  private void completeMovedPage(MovedChanges moved, MovedChanges.Page page) {
+    completeLocalPage(moved.replica(), cursor.advanceCursor(page.nextRange()), page.rows());
+  }
+
+  private void completeLocalPage(LocalReplicaView replica, ChangeCursor next, List<Entry> stored) {
+    List<Entry> rows = new ArrayList<>(stored);
+    readOverdueRows(replica, rows, () -> completePage(next, rows));
   }
 
   private void handleExpiry() {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Replaces each scanned row that may have expired by what a read of its key returns. Owned by the
+ * Replaces each row of a page that may have expired by what a read of its key returns. Owned by the
  * connection's I/O thread.
  */
 final class OverdueRowReads {

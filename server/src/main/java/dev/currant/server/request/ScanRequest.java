@@ -1,6 +1,8 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
@@ -110,22 +112,33 @@ public final class ScanRequest extends ShardPageRequest {
         replica,
         span,
         () -> readPage(replica, span.endSlot()),
-        page -> readOverdueRows(replica, page));
+        page -> removeExpiredRows(replica, page));
   }
 
-  private void readOverdueRows(LocalReplicaView replica, Page page) {
-    Runnable onRead =
+  private void removeExpiredRows(LocalReplicaView replica, Page page) {
+    Replica state = replica.instance().replica();
+    if (state.isRenewalImpossible()) {
+      // No tombstone can be written either, and the last copy of a shard must allow a backup.
+      long clock = state.getShardClock();
+      long leadMillis = state.getShardLeadMillis();
+      page.rows()
+          .replaceAll(
+              row -> row.getAttributes().isExpiredAt(clock, leadMillis) ? expireRow(row) : row);
+    }
+    readOverdueRows(
+        replica,
+        page.rows(),
         () -> {
           page.rows().removeIf(row -> !matchesType(row));
-          dispatcher.shard.mergeSessionClock(settings.token, replica);
           completeLocalPage(replica, page);
-        };
-    dispatcher.shard.beginPipeline();
-    new OverdueRowReads(page.rows(), onRead, this::handleFailure)
-        .startReads(
-            replica.reader(),
-            dispatcher.getShardLeadMillis(),
-            createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
+        });
+  }
+
+  private static Entry expireRow(Entry entry) {
+    Row row = new Row();
+    row.copyFrom(entry);
+    row.markExpired();
+    return row.toEntry(entry.getKey());
   }
 
   private boolean matchesType(Entry row) {

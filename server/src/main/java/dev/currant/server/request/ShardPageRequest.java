@@ -2,10 +2,12 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -113,6 +115,21 @@ abstract class ShardPageRequest extends BarrierReply {
             refuseSlot();
           }
         });
+  }
+
+  /** Runs {@code onRead} once {@link OverdueRowReads} has replaced the overdue {@code rows}. */
+  final void readOverdueRows(LocalReplicaView replica, List<Entry> rows, Runnable onRead) {
+    Runnable onSuccess =
+        () -> {
+          dispatcher.shard.mergeSessionClock(settings.token, replica);
+          onRead.run();
+        };
+    dispatcher.shard.beginPipeline();
+    new OverdueRowReads(rows, onSuccess, this::handleFailure)
+        .startReads(
+            replica.reader(),
+            dispatcher.getShardLeadMillis(),
+            createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
   }
 
   final void refuseSlot() {

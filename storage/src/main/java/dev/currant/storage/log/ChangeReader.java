@@ -95,6 +95,20 @@ public final class ChangeReader {
     return Math.max(source.getInstalledThrough(), source.getImportedThrough());
   }
 
+  /** Returns false if {@link #hasOverdueRow} would. Never waits for the disk. */
+  public boolean mayHaveOverdueRow(long unixMillis) {
+    return source.getEarliestDeadlineMillis() <= unixMillis;
+  }
+
+  /**
+   * Returns whether a key of {@code range} has expired by {@code unixMillis}, but has no tombstone
+   * yet. Waits for the disk.
+   */
+  public boolean hasOverdueRow(ChangeCursor.Range range, long unixMillis) throws IOException {
+    return source.hasDeadlineThrough(
+        unixMillis, slot -> range.firstSlot() <= slot && slot < range.endSlot());
+  }
+
   /** Returns the current row or tombstone of a key, as a page has it. Waits for the disk. */
   public Entry peekRow(byte[] key) throws IOException {
     return source.peekRow(key);

@@ -4,6 +4,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 
 /** The log and the rows from which a {@link ChangeReader} reads. Thread-safe. */
 public interface ChangeSource {
@@ -43,6 +44,12 @@ public interface ChangeSource {
   long getInstalledThrough();
 
   PurgeState getPurgeState();
+
+  /** Returns a time before which no row has a deadline. Never waits for the disk. */
+  long getEarliestDeadlineMillis();
+
+  /** Returns whether a row in {@code slots} has a deadline up to {@code throughMillis}. */
+  boolean hasDeadlineThrough(long throughMillis, IntPredicate slots) throws IOException;
 
   /** Returns the current row or tombstone of a key, with version 0 if it has neither. */
   Entry peekRow(byte[] key) throws IOException;

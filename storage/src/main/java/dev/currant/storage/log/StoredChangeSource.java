@@ -5,6 +5,7 @@ import dev.currant.core.spi.PurgeState;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.ImportProgress;
 import java.io.IOException;
+import java.util.function.IntPredicate;
 
 /** The log and the rows of a data directory. */
 record StoredChangeSource(WriteAheadLog log, CachedRowStore rowStore, ImportProgress importProgress)
@@ -27,6 +28,16 @@ record StoredChangeSource(WriteAheadLog log, CachedRowStore rowStore, ImportProg
   @Override
   public PurgeState getPurgeState() {
     return log.getPurgeState();
+  }
+
+  @Override
+  public long getEarliestDeadlineMillis() {
+    return rowStore.getEarliestDeadlineMillis();
+  }
+
+  @Override
+  public boolean hasDeadlineThrough(long throughMillis, IntPredicate slots) throws IOException {
+    return rowStore.hasDeadlineThrough(throughMillis, slots);
   }
 
   @Override

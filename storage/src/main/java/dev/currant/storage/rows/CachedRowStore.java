@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The visible rows: the cache in front of the unwritten rows and the database. Thread-safe. */
@@ -175,6 +176,22 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   public void loadDeadlines(
       byte[] cursor, long throughMillis, Consumer<@Nullable DeadlinePage> callback) {
     loader.loadDeadlines(cursor, throughMillis, callback);
+  }
+
+  /** Returns a time before which no installed row has a deadline. Never waits for the disk. */
+  public long getEarliestDeadlineMillis() {
+    // In this order: a row leaves its buffer only after the index has it.
+    long unwrittenMillis = unwrittenRows.getEarliestDeadlineMillis();
+    return Math.min(unwrittenMillis, getDeadlineIndexStartMillis());
+  }
+
+  /**
+   * Returns whether an installed row in {@code slots} has a deadline up to {@code throughMillis}.
+   * Waits for the disk.
+   */
+  public boolean hasDeadlineThrough(long throughMillis, IntPredicate slots) throws IOException {
+    unwrittenRows.writeRows();
+    return database.getDeadlineIndex().hasDeadlineThrough(throughMillis, slots);
   }
 
   public SlotCopies getSlotCopies() {

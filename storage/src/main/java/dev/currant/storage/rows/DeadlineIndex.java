@@ -4,6 +4,7 @@ import dev.currant.core.spi.DeadlinePage;
 import dev.currant.core.spi.KeyDeadline;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +91,27 @@ final class DeadlineIndex {
     }
   }
 
+  /** Returns whether a row in {@code slots} has a deadline up to {@code throughMillis}. */
+  boolean hasDeadlineThrough(long throughMillis, IntPredicate slots) throws IOException {
+    byte[] cursor = {};
+    DeadlinePage page;
+    do {
+      page = readPage(cursor, throughMillis);
+      if (page.deadlines().stream().anyMatch(row -> slots.test(Slots.computeSlot(row.key())))) {
+        return true;
+      }
+      cursor = page.nextCursor();
+    } while (!page.isLast());
+    return false;
+  }
+
   /** Requires the deletion lock, so that no entry is added meanwhile. */
   private byte[] findFirstKey() throws IOException {
-    long previousMillis = lowestMillis.getAndSet(Long.MAX_VALUE);
-    recordEntries(database.listKeys(encodeLimit(previousMillis), END_KEY, 1));
+    long previousMillis = lowestMillis.get();
+    List<byte[]> first = database.listKeys(encodeLimit(previousMillis), END_KEY, 1);
+    // This fails only if a writer has recorded an earlier entry meanwhile.
+    lowestMillis.compareAndSet(
+        previousMillis, first.isEmpty() ? Long.MAX_VALUE : decodeTime(first.getFirst()));
     return encodeLimit(lowestMillis.get());
   }
 

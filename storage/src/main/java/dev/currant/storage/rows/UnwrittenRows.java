@@ -40,7 +40,14 @@ final class UnwrittenRows {
     final ReentrantLock writeLock = new ReentrantLock();
     final long startNanos = System.nanoTime();
     long minStamp = Long.MAX_VALUE;
+    volatile long minDeadlineMillis = Long.MAX_VALUE;
     boolean writtenAsFile;
+
+    void recordDeadline(long deadlineMillis) {
+      if (deadlineMillis < minDeadlineMillis) {
+        minDeadlineMillis = deadlineMillis;
+      }
+    }
 
     boolean isLoading() {
       return rows.getSizeBytes() > LOADING_BYTES_PER_NANO * (System.nanoTime() - startNanos);
@@ -65,6 +72,9 @@ final class UnwrittenRows {
       generations.add(filling);
     }
     filling.minStamp = Math.min(filling.minStamp, Versions.getStamp(entry.getVersion()));
+    if (entry.getAttributes().hasDeadline()) {
+      filling.recordDeadline(entry.getAttributes().deadlineMillis());
+    }
     int addedBytes = filling.rows.addRow(entry, hashKey(entry.getKey()));
     if (addedBytes > 0) {
       sizeBytes.addAndGet(addedBytes);
@@ -91,6 +101,14 @@ final class UnwrittenRows {
       }
     }
     return highest;
+  }
+
+  /** Returns a time before which no row has a deadline. */
+  long getEarliestDeadlineMillis() {
+    return generations.stream()
+        .mapToLong(generation -> generation.minDeadlineMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   long getSizeBytes() {

@@ -73,6 +73,22 @@ class DeadlineIndexTest {
     assertThat(listDeadlines(START_MILLIS)).containsExactly(1L);
   }
 
+  @Test
+  void findsAnOverdueRowOfASlotBehindAPageOfReplacedRows() throws IOException {
+    for (int index = 0; index < 300; index++) {
+      writeRow(createRow(index, START_MILLIS, START_MILLIS + 10));
+      writeRow(createRow(index, START_MILLIS + 1, RowAttributes.NO_DEADLINE));
+    }
+    Entry overdueRow = createRow(300, START_MILLIS, START_MILLIS + 20);
+    writeRow(overdueRow);
+    DeadlineIndex index = database.getDeadlineIndex();
+
+    assertThat(index.hasDeadlineThrough(START_MILLIS + 20, _ -> true)).isTrue();
+    assertThat(index.hasDeadlineThrough(START_MILLIS + 19, _ -> true)).isFalse();
+    assertThat(index.hasDeadlineThrough(START_MILLIS + 20, slot -> slot != overdueRow.getSlot()))
+        .isFalse();
+  }
+
   private static Entry createRow(int keyIndex, long stampMillis, long deadlineMillis) {
     return new Entry(
         ByteBuffer.allocate(Integer.BYTES).putInt(keyIndex).array(),

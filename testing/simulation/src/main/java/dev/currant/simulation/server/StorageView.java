@@ -1,8 +1,10 @@
 package dev.currant.simulation.server;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.KeyDeadline;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.server.replica.ReplicaStorage;
 import dev.currant.simulation.storage.Disk;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Lets the real scanner and the real reader of changes read a simulated storage. */
 final class StorageView implements ChangeSource, RowScanner.RowSource, KeyPrefetcher {
@@ -85,6 +88,22 @@ final class StorageView implements ChangeSource, RowScanner.RowSource, KeyPrefet
   @Override
   public PurgeState getPurgeState() {
     return disk.getPurgeState();
+  }
+
+  @Override
+  public long getEarliestDeadlineMillis() {
+    return rows.listDeadlines().stream()
+        .mapToLong(KeyDeadline::deadlineMillis)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
+  public boolean hasDeadlineThrough(long throughMillis, IntPredicate slots) {
+    return rows.listDeadlines().stream()
+        .anyMatch(
+            row ->
+                row.deadlineMillis() <= throughMillis && slots.test(Slots.computeSlot(row.key())));
   }
 
   @Override

@@ -1,0 +1,141 @@
+package dev.currant.simulation.resp;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.simulation.runtime.MachineClock;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ServerScenario;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pages of the feed and of scans, while expired keys have no tombstone. */
+final class ExpiredRowPageTest {
+  private static final long DEADLINE_MILLIS = 5000;
+
+  /** Bug 1521. */
+  @Test
+  void feedDoesNotReturnAValueThatItsSessionHasSeenExpire() {
+    try (ScriptedServers servers = startServers(createScenario(3, 2))) {
+      RespConnection connection = servers.connectTo(0, 0);
+      String cursor = readPass(servers, connection, "NOW", new HashMap<>());
+      writeExpiringKeys(servers, connection, 1);
+      servers.runUntilMillis(DEADLINE_MILLIS + 10);
+      RespValue read = execute(servers, connection, "CGET", getKey(servers, 0));
+
+      RespValue page = execute(servers, connection, "CHANGES", cursor, "COUNT", "1");
+
+      RespValue row = page.getElement(2).getElement(0);
+      assertThat(read.getElement(0).text()).isNull();
+      assertThat(row.getElement(1).text()).isNull();
+      assertThat(row.getElement(2).parseVersion())
+          .isGreaterThanOrEqualTo(read.getElement(1).parseVersion());
+    }
+  }
+
+  /** Bug 1521. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void caughtUpPassHasEveryEarlierExpiry(int keyCount) {
+    try (ScriptedServers servers = startServers(createScenario(3, 2))) {
+      RespConnection connection = servers.connectTo(0, 0);
+      Map<String, RespValue> mirror = new HashMap<>();
+      String cursor = readPass(servers, connection, "NOW", mirror);
+      writeExpiringKeys(servers, connection, keyCount);
+      servers.runUntilMillis(DEADLINE_MILLIS - 100);
+      cursor = readPass(servers, connection, cursor, mirror);
+      assertThat(mirror).hasSize(keyCount);
+      servers.runUntilMillis(Math.max(getNowMillis(servers), DEADLINE_MILLIS + 10));
+
+      readPass(servers, connection, cursor, mirror);
+
+      assertThat(mirror.values()).allMatch(value -> value.text() == null);
+    }
+  }
+
+  /** Bug 1548. */
+  @Test
+  void scanOmitsAnExpiredKeyOfAShardWithoutAWriteQuorum() {
+    Scenario scenario = createScenario(2, 2);
+    scenario.faults.add(new Fault(FaultKind.CRASH, 4 * SECOND, 60 * SECOND, 1, 0, 0));
+    try (ScriptedServers servers = startServers(scenario)) {
+      RespConnection connection = servers.connectTo(0, 0);
+      writeExpiringKeys(servers, connection, 1);
+      assertThat(execute(servers, connection, "SET", getKey(servers, 1), "1")).hasToString("OK");
+      servers.runUntilMillis(DEADLINE_MILLIS + 1000);
+
+      RespValue page = execute(servers, connection, "SCAN", "0");
+
+      assertThat(page).hasToString("[0, [key1]]");
+    }
+  }
+
+  private static Scenario createScenario(int voterCount, int writeQuorum) {
+    Scenario scenario = new Scenario(1, voterCount, writeQuorum);
+    scenario.setRoundTripsMillis(12, 70, 62);
+    return scenario;
+  }
+
+  private static ScriptedServers startServers(Scenario replicas) {
+    ServerScenario scenario = new ServerScenario(replicas);
+    scenario.layout = ServerScenario.Layout.ONE_SHARD;
+    ScriptedServers servers = new ScriptedServers(scenario);
+    servers.runUntilMillis(2000);
+    return servers;
+  }
+
+  private static void writeExpiringKeys(
+      ScriptedServers servers, RespConnection connection, int keyCount) {
+    String deadline = Long.toString(MachineClock.EPOCH_NANOS / MILLISECOND + DEADLINE_MILLIS);
+    for (int keyIndex = 1; keyIndex < keyCount; keyIndex++) {
+      var _ =
+          servers.sendCommand(connection, "SET", getKey(servers, keyIndex), "1", "PXAT", deadline);
+    }
+    assertThat(execute(servers, connection, "SET", getKey(servers, 0), "1", "PXAT", deadline))
+        .hasToString("OK");
+  }
+
+  /** Applies one pass to {@code mirror}, and returns the cursor after it. */
+  private static String readPass(
+      ScriptedServers servers,
+      RespConnection connection,
+      String cursor,
+      Map<String, RespValue> mirror) {
+    RespValue page;
+    do {
+      page = execute(servers, connection, "CHANGES", cursor);
+      cursor = page.getElement(0).getText();
+      page.getElement(2)
+          .elements()
+          .forEach(row -> mirror.put(row.getElement(0).getText(), row.getElement(1)));
+    } while (page.getElement(1).parseNumber() == 0);
+    return cursor;
+  }
+
+  private static RespValue execute(
+      ScriptedServers servers, RespConnection connection, String... arguments) {
+    CompletableFuture<RespValue> reply = servers.sendCommand(connection, arguments);
+    for (int millis = 0; millis < 2000 && !reply.isDone(); millis++) {
+      servers.runUntilMillis(getNowMillis(servers) + 1);
+    }
+    assertThat(reply.resultNow().isError()).as("%s", reply.resultNow()).isFalse();
+    return reply.resultNow();
+  }
+
+  private static String getKey(ScriptedServers servers, int keyIndex) {
+    return new String(
+        servers.cluster.getReplicas().getShard(0).getKeySpace().getKey(keyIndex), ISO_8859_1);
+  }
+
+  private static long getNowMillis(ScriptedServers servers) {
+    return servers.cluster.getContext().getNowNanos() / MILLISECOND;
+  }
+}
