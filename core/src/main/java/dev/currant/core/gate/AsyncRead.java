@@ -405,7 +405,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
             selector.recordAnswer();
             answerOnceExpiryIsCertain();
           },
-          this::onFailure);
+          nextRewriteRequestNanos == Times.DISTANT_PAST ? this::onFailure : this::failExpiryWait);
     } else {
       answerOnceExpiryIsCertain();
     }

@@ -12,13 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class OpenSeedTest {
   @ParameterizedTest
   @CsvSource({
-    "50044744, REGION_ORDER, follows the read",
-    "50047817, EXPIRY, the row had expired",
-    "50031432, EXPIRY, the row had expired",
     "50030557, AVAILABILITY, BUSY writes arrive faster",
-    "773, AVAILABILITY, no sequencer answered",
     "50004368, AVAILABILITY, an atomic update of the key overtook",
-    "50012248, UNEXPECTED_ERROR, the disk is stalled",
     "50033945, UNEXPECTED_ERROR, too many reads need the disk",
     "50033651, EXCEPTION, a shard was erased or recovered by force"
   })
