@@ -9,6 +9,7 @@ import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,35 @@ class RemoteAnswersTest {
     readRemoteVersion(importingSession, 9);
 
     assertFallbackVersionAndToken(5);
+  }
+
+  @Test
+  void remoteRowIsNotReturnedAfterItsDeadline() {
+    cluster.getNode(1).handler = RemoteAnswersTest::replyWithExpiringRow;
+    assertThat(client.get("key", LONG_DEADLINE).getVersion()).isEqualTo(5);
+    cluster.getNode(1).handler = command -> command.replyValue("after the expiry", 6);
+    AtomicInteger attemptCount = new AtomicInteger();
+    cluster.getNode(0).handler =
+        command -> {
+          if (attemptCount.getAndIncrement() == 0) {
+            replyAsLaggingNode(command);
+          } else {
+            command.replyError("UNAVAILABLE the replica is catching up");
+          }
+        };
+
+    assertThat(client.get("key", FALLBACK).getVersion()).isEqualTo(6);
+  }
+
+  private static void replyWithExpiringRow(Command command) {
+    String value = FakeNode.encodeBulk("remote");
+    command.replyRaw(
+        encodeArray(
+            command.arguments.contains("MAXVALUE") ? encodeArray(value, ":0\r\n", ":1\r\n") : value,
+            FakeNode.encodeBulk(Versions.formatVersion(5)),
+            FakeNode.encodeBulk("1"),
+            FakeNode.encodeBulk("watermark"),
+            FakeNode.encodeBulk(formatToken(1, 5))));
   }
 
   private void readRemoteVersion(Session session, long version) {

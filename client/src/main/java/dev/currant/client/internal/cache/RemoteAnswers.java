@@ -32,7 +32,15 @@ public final class RemoteAnswers {
     }
   }
 
-  /** Keeps {@code key}, which must not change, and a copy of {@code answer}. */
+  /** Returns whether the region falls back, so that remote answers are kept. */
+  public boolean isRecording() {
+    return answersByKey != null;
+  }
+
+  /**
+   * Keeps {@code key}, which must not change, and a copy of {@code answer}. Its row must have no
+   * deadline, since only a node can tell when that has passed.
+   */
   public void recordRemoteAnswer(byte[] key, ReadResult answer) {
     if (answersByKey == null) {
       return;

@@ -115,6 +115,7 @@ public final class MultiGetRequest extends Request {
 
   @Override
   public void captureMinimumVersions(VersionTracker tracker) {
+    fetchesDeadlines = getShard().remoteAnswers.isRecording();
     long[] versions = new long[keyIndexes.length];
     Arrays.setAll(versions, index -> tracker.getMinimumVersion(batch.keys[keyIndexes[index]]));
     minimumVersions = versions;
@@ -159,7 +160,9 @@ public final class MultiGetRequest extends Request {
 
   @Override
   int getArgumentCount() {
-    return 2 + keyIndexes.length + ReadOptionEncoder.countWriteVersionArguments(options);
+    return 2
+        + keyIndexes.length
+        + ReadOptionEncoder.countAttributeArguments(options, fetchesDeadlines);
   }
 
   @Override
@@ -169,7 +172,7 @@ public final class MultiGetRequest extends Request {
     for (int keyIndex : keyIndexes) {
       writer.writeBulk(batch.keys[keyIndex]);
     }
-    ReadOptionEncoder.encodeWriteVersionOption(options, writer);
+    ReadOptionEncoder.encodeAttributeOptions(options, fetchesDeadlines, writer);
   }
 
   /** Keeps each item's first outcome. A refused item stays open for another replica to answer. */

@@ -34,13 +34,15 @@ final class ReadOptionEncoder {
     return (options.getConfidence() == DEFAULT_CONFIDENCE ? 0 : 2) + (options.isQuorum() ? 1 : 0);
   }
 
-  static int countWriteVersionArguments(RequestOptions options) {
-    return (options.fetchesWriteVersion() ? 2 : 0) + (options.fetchesMetadata() ? 1 : 0);
+  static int countAttributeArguments(RequestOptions options, boolean fetchesDeadlines) {
+    return (options.fetchesWriteVersion() || fetchesDeadlines ? 2 : 0)
+        + (options.fetchesMetadata() ? 1 : 0);
   }
 
   /** Only reads of whole rows take this option. */
-  static void encodeWriteVersionOption(RequestOptions options, RespEncoder writer) {
-    if (options.fetchesWriteVersion()) {
+  static void encodeAttributeOptions(
+      RequestOptions options, boolean fetchesDeadlines, RespEncoder writer) {
+    if (options.fetchesWriteVersion() || fetchesDeadlines) {
       writer.writeRaw(ROW_ATTRIBUTES);
     }
     if (options.fetchesMetadata()) {

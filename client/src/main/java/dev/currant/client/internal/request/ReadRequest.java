@@ -36,6 +36,7 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
 
   @Override
   public void captureMinimumVersions(VersionTracker tracker) {
+    fetchesDeadlines = getShard().remoteAnswers.isRecording();
     minimumVersions = new long[] {tracker.getMinimumVersion(key)};
   }
 
@@ -62,14 +63,14 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
 
   @Override
   int getArgumentCount() {
-    return 2 + ReadOptionEncoder.countWriteVersionArguments(options);
+    return 2 + ReadOptionEncoder.countAttributeArguments(options, fetchesDeadlines);
   }
 
   @Override
   void encodeCommand(RespEncoder writer) {
     writer.writeRaw(CGET);
     writer.writeBulk(key);
-    ReadOptionEncoder.encodeWriteVersionOption(options, writer);
+    ReadOptionEncoder.encodeAttributeOptions(options, fetchesDeadlines, writer);
   }
 
   @Override

@@ -98,6 +98,12 @@ public abstract class Request extends RoutedRequest<Request> {
 
   public boolean isReplyLocal;
 
+  /**
+   * Whether every attempt asks for the rows' deadlines, as {@code RemoteAnswers} needs. Those are
+   * Unix times, from which a near cache cannot compute a lifetime.
+   */
+  boolean fetchesDeadlines;
+
   /** Whether other sessions' tokens can cover the reply: see {@link VersionTracker#recordToken}. */
   private boolean isReplyShareable;
 
@@ -335,19 +341,19 @@ public abstract class Request extends RoutedRequest<Request> {
   final void recordAnswer(byte[] key, ReadResult answer, @Nullable LeaseRequest precedingRequest) {
     VersionTracker tracker = getShard().tracker;
     if (tracker != null) {
-      if (!isReplyLocal && isReplyShareable) {
-        getShard().remoteAnswers.recordRemoteAnswer(key, answer);
-      }
       KeyAttributes attributes =
           attributesByAnswer == null
               ? KeyAttributes.NONE
               : attributesByAnswer.getOrDefault(answer, KeyAttributes.NONE);
+      if (!isReplyLocal && isReplyShareable && fetchesDeadlines && !attributes.hasDeadline()) {
+        getShard().remoteAnswers.recordRemoteAnswer(key, answer);
+      }
       tracker.recordVersion(
           key,
           answer.getVersion(),
           answer.getStoredValue(),
           attributes,
-          answer.isHash() == attributes.isHash() ? precedingRequest : null);
+          answer.isHash() == attributes.isHash() && !fetchesDeadlines ? precedingRequest : null);
     }
   }
 
