@@ -35,6 +35,7 @@
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.arguments>
     <!-- Threads for the test classes that allow concurrent execution; see testing/run-tests. -->
     <test.threadCount>1</test.threadCount>
+    <test.jvmOptions />
   </properties>
 
   <dependencyManagement>
@@ -236,7 +237,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvmOptions}</argLine>
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.config.strategy=fixed

@@ -9,6 +9,11 @@
   <artifactId>currant-server</artifactId>
   <description>The node process: configuration, sockets and commands.</description>
 
+  <properties>
+    <!-- The tests' nodes share this JVM, and refuse writes after a pause. So it has a node's collector. -->
+    <test.jvmOptions>-XX:+UseZGC -Xms1g -Xmx4g -XX:+AlwaysPreTouch</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.currant</groupId>
