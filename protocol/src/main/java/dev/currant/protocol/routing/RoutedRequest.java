@@ -80,6 +80,9 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
   /** See {@link RegionFailover}. */
   boolean trial;
 
+  /** Until when a local reply wins a trial that a near region has already answered. */
+  long trialEndNanos = Times.NEVER;
+
   /** Whether the read becomes a trial as soon as a local copy is ready. */
   boolean selectedForTrial;
 
@@ -121,7 +124,7 @@ public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWhe
 
   /** Returns whether the router needs a further reply, even after the request has finished. */
   public final boolean hasTimedAttempt() {
-    return timedMask != 0;
+    return timedMask != 0 || trialEndNanos != Times.NEVER;
   }
 
   /** Returns whether an earlier attempt may have applied, so that no refusal is definite. */

@@ -171,12 +171,16 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
    */
   public boolean recordReply(R request, T target, boolean succeeded, long nowNanos) {
     localCopies.recordReply(request, target, succeeded, nowNanos);
+    if (target.isLocal() && request.trialEndNanos != NEVER) {
+      failover.recordTrialResult(succeeded && nowNanos <= request.trialEndNanos, nowNanos);
+      request.trialEndNanos = NEVER;
+    }
     if (request.finished || !succeeded) {
       return false;
     }
     if (request.trial) {
       request.trial = false;
-      failover.recordTrialResult(target.isLocal(), nowNanos);
+      recordFirstTrialReply(request, target, nowNanos);
       return false;
     }
     if (!request.expectsImmediateReply() || target.isLocal() || failover.isActive(nowNanos)) {
@@ -190,6 +194,19 @@ public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
       failover.recordSuspicion(voter.getSuspectedNanos(), nowNanos);
     }
     return failover.isActive(nowNanos);
+  }
+
+  /**
+   * A region that is nearer than the hedge margin wins races against a healthy copy too. The local
+   * copy then has the rest of that margin to answer.
+   */
+  private void recordFirstTrialReply(R read, T target, long nowNanos) {
+    long remainingNanos = RemoteHedges.HEDGE_MARGIN_NANOS - target.getRoundTripNanos();
+    if (!target.isLocal() && remainingNanos > 0 && hasReadyLocalAttempt(read)) {
+      read.trialEndNanos = nowNanos + remainingNanos;
+    } else {
+      failover.recordTrialResult(target.isLocal(), nowNanos);
+    }
   }
 
   /** Applies a change of a copy's health to the active requests. */

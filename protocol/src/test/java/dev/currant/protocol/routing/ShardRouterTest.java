@@ -149,6 +149,40 @@ final class ShardRouterTest {
         .containsExactly("first at voter", "second at voter", "first at near", "second at near");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, true", "7, true", "10, false"})
+  void requestsReturnFromAnEquallyNearRegionUnlessTheLocalCopyIsSlow(
+      double localDelayMillis, boolean expectsReturn) {
+    TestTarget zone = new TestTarget("zone", 16, 1);
+    router.selector.setTargets(List.of(zone, voter));
+    for (int index = 0; index < 5; index++) {
+      suspectTarget(voter);
+      answerRead(startRequest("read"), zone);
+      voter.suspectedNanos = NEVER;
+      advanceTime(20 * NANOS_PER_MILLI);
+    }
+    assertThat(router.selectReadTarget(nowNanos)).isSameAs(zone);
+
+    // The other region wins every race.
+    for (int index = 0; index < 500 && router.selectReadTarget(nowNanos) == zone; index++) {
+      TestRequest read = startRequest("read");
+      answerRead(read, zone);
+      advanceTime((long) (localDelayMillis * NANOS_PER_MILLI));
+      if ((read.attemptMask & voter.bit) != 0) {
+        answerRead(read, voter);
+      }
+      advanceTime(10 * NANOS_PER_MILLI);
+    }
+    assertThat(router.selectReadTarget(nowNanos)).isSameAs(expectsReturn ? voter : zone);
+  }
+
+  private void answerRead(TestRequest read, TestTarget target) {
+    router.recordReply(read, target, /* succeeded= */ true, nowNanos);
+    if (read.endAttempt(target)) {
+      finishRequest(read, null);
+    }
+  }
+
   /** Every request that is not named "read" is a write of the same key. */
   private TestRequest startRequest(String name) {
     TestRequest request = new TestRequest(name);
