@@ -2,6 +2,7 @@ package dev.currant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
@@ -29,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(400)
 class EarlierReleaseEndToEndTest {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/earlier-releases");
+  private static final String FIRST_RELEASE_WITH_ATTRIBUTES = "94ced6fb";
+  private static final List<String> ATTRIBUTE_KEY_PREFIXES = List.of("table:", "log:");
+  private static final long DEADLINE_MILLIS = 4_102_444_800_000L;
   private static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(30));
   private static final List<String> EXPECTED_ROWS =
@@ -56,13 +60,7 @@ class EarlierReleaseEndToEndTest {
   void dataTokenAndCursorsWorkWithoutInit(String commit) throws IOException {
     extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
-      cluster
-          .startCluster(
-              "--set=warm_up=false",
-              "--set=cache_size_mb=64",
-              "--set=purge_tombstones=false",
-              "--set=tombstone_retention_s=31536000")
-          .assertSuccess();
+      startExistingCluster(cluster);
       checkRows(cluster);
       checkToken(cluster);
       checkScanCursor(cluster);
@@ -111,8 +109,30 @@ class EarlierReleaseEndToEndTest {
     }
   }
 
+  @Test
+  void rowsWithAttributesSurviveFinalizationAndAMove() throws IOException {
+    extractArchive(FIRST_RELEASE_WITH_ATTRIBUTES);
+    try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
+      startExistingCluster(cluster);
+      checkRows(cluster);
+      checkAttributeRows(cluster);
+      checkToken(cluster);
+      checkScanCursor(cluster);
+      checkChangeCursor(cluster);
+      assertThat(cluster.attachCluster().getStatus())
+          .allMatch(status -> status.info().get("feature_level").equals("2"));
+
+      assertThat(cluster.runCommand("finalize-upgrade").assertSuccess()).contains("now use");
+      cluster.runCommand("reshard", "--shards=1").assertSuccess();
+      checkRows(cluster);
+      checkAttributeRows(cluster);
+      checkToken(cluster);
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52", "e624171c"})
+  @ValueSource(
+      strings = {"72d2396", "9bc03b84", "e6180f52", "e624171c", FIRST_RELEASE_WITH_ATTRIBUTES})
   void backupRestores(String commit) throws IOException {
     extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("new"))) {
@@ -125,13 +145,48 @@ class EarlierReleaseEndToEndTest {
           .assertSuccess();
 
       checkRows(cluster);
+      if (commit.equals(FIRST_RELEASE_WITH_ATTRIBUTES)) {
+        checkAttributeRows(cluster);
+      }
     }
+  }
+
+  private static void startExistingCluster(TestCluster cluster) {
+    cluster
+        .startCluster(
+            "--set=warm_up=false",
+            "--set=cache_size_mb=64",
+            "--set=purge_tombstones=false",
+            "--set=tombstone_retention_s=31536000")
+        .assertSuccess();
+  }
+
+  private static void checkAttributeRows(TestCluster cluster) throws IOException {
+    for (String prefix : ATTRIBUTE_KEY_PREFIXES) {
+      assertThat(cluster.requireReply("a", "HGET " + prefix + "hash price")).isEqualTo("1999");
+      assertThat(cluster.requireReply("a", "HGET " + prefix + "hash stock")).isEqualTo("2");
+      assertThat(cluster.requireReply("a", "GET " + prefix + "expired")).isEqualTo("$-1");
+      assertThat(cluster.requireReply("a", "GET " + prefix + "sequence")).isEqualTo("value");
+      long ttlMillis =
+          Long.parseLong(cluster.requireReply("a", "PTTL " + prefix + "deadline").substring(1));
+      assertThat(System.currentTimeMillis() + ttlMillis)
+          .isCloseTo(DEADLINE_MILLIS, within(60_000L));
+      for (String key : List.of(prefix + "sequence", prefix + "deleted")) {
+        assertThat(cluster.sendRequest("a", "a0", "CSET " + key + " x SEQUENCE 7 DEADLINE 30000"))
+            .startsWith("-CONFLICT");
+      }
+    }
+  }
+
+  private static boolean isPlainRow(String row) {
+    return ATTRIBUTE_KEY_PREFIXES.stream().noneMatch(row::startsWith);
   }
 
   private void checkRows(TestCluster cluster) throws IOException {
     Path file = directory.resolve("rows.csv");
     CommandResult.runCommand("export", file, "--address", cluster.getAddress("a")).assertSuccess();
     assertThat(Files.readAllLines(file).stream().skip(1))
+        .filteredOn(EarlierReleaseEndToEndTest::isPlainRow)
         .containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS);
     Files.delete(file);
   }
@@ -149,6 +204,7 @@ class EarlierReleaseEndToEndTest {
       }
     }
     assertThat(keys)
+        .filteredOn(EarlierReleaseEndToEndTest::isPlainRow)
         .containsExactlyInAnyOrderElementsOf(
             EXPECTED_ROWS.stream().map(EarlierReleaseEndToEndTest::getKey).toList());
   }
