@@ -34,27 +34,38 @@ public final class HashCodec {
     }
 
     ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
-    fields.forEach(
-        (name, value) -> {
-          putString(buffer, name);
-          putString(buffer, value);
-        });
+    fields.forEach((name, value) -> putField(buffer, name, value));
     return buffer.array();
   }
 
+  /** Appends one field, which must follow those in {@code buffer}. */
+  public static void putField(ByteBuffer buffer, byte[] name, byte[] value) {
+    putString(buffer, name);
+    putString(buffer, value);
+  }
+
   /** Throws {@link IllegalArgumentException} unless {@code encoded} is a valid, non-empty hash. */
-  public static SortedMap<byte[], byte[]> decodeFields(byte[] encoded) {
-    SortedMap<byte[], byte[]> fields = createFieldMap();
-    for (Cursor cursor = new Cursor(encoded, encoded.length); cursor.advanceField(); ) {
-      byte[] name = cursor.copyName();
-      if (!fields.isEmpty() && Arrays.compareUnsigned(fields.lastKey(), name) >= 0) {
-        throw new IllegalArgumentException("hash field " + fields.size() + " is out of order");
-      }
-      fields.put(name, cursor.copyValue());
+  public static void validateHash(byte[] encoded) {
+    Cursor cursor = new Cursor(encoded, encoded.length);
+    if (!cursor.advanceField()) {
+      throw new IllegalArgumentException("hash has no fields");
     }
 
-    if (fields.isEmpty()) {
-      throw new IllegalArgumentException("hash has no fields");
+    byte[] previousName = cursor.copyName();
+    for (int fieldIndex = 1; cursor.advanceField(); fieldIndex++) {
+      if (cursor.compareName(previousName) <= 0) {
+        throw new IllegalArgumentException("hash field " + fieldIndex + " is out of order");
+      }
+      previousName = cursor.copyName();
+    }
+  }
+
+  /** Throws as {@link #validateHash} does. */
+  public static SortedMap<byte[], byte[]> decodeFields(byte[] encoded) {
+    validateHash(encoded);
+    SortedMap<byte[], byte[]> fields = createFieldMap();
+    for (Cursor cursor = new Cursor(encoded, encoded.length); cursor.advanceField(); ) {
+      fields.put(cursor.copyName(), cursor.copyValue());
     }
     return fields;
   }
@@ -83,6 +94,8 @@ public final class HashCodec {
 
   /** Visits the fields of an encoded hash without copying them. */
   public static final class Cursor {
+    private static final int SEEK_STRIDE = 16;
+
     private final byte[] buffer;
     private final int endOffset;
     private int position;
@@ -92,8 +105,14 @@ public final class HashCodec {
 
     /** Starts before the first field of the hash in the first {@code length} bytes. */
     public Cursor(byte[] buffer, int length) {
+      this(buffer, 0, length);
+    }
+
+    /** Starts before the field at {@code startOffset}. */
+    public Cursor(byte[] buffer, int startOffset, int endOffset) {
       this.buffer = buffer;
-      this.endOffset = length;
+      this.position = startOffset;
+      this.endOffset = endOffset;
     }
 
     /** Moves to the next field, or returns false if there is none. */
@@ -104,6 +123,29 @@ public final class HashCodec {
       nameLength = skipString();
       nameOffset = position - nameLength;
       valueLength = skipString();
+      return true;
+    }
+
+    /**
+     * Moves to the first field from the current one on whose name is at least {@code name}, or
+     * returns false if there is none. A comparison costs several steps, so most fields get none.
+     */
+    public boolean seekField(byte[] name) {
+      while (compareName(name) < 0) {
+        int strideOffset = position;
+        int stepCount = 0;
+        while (stepCount < SEEK_STRIDE && advanceField()) {
+          stepCount++;
+        }
+        if (stepCount == 0) {
+          return false;
+        } else if (compareName(name) >= 0) {
+          position = strideOffset;
+          do {
+            advanceField();
+          } while (compareName(name) < 0);
+        }
+      }
       return true;
     }
 
@@ -129,6 +171,11 @@ public final class HashCodec {
       return valueLength;
     }
 
+    /** Returns the offset that follows the current field. */
+    public int getEndOffset() {
+      return position;
+    }
+
     private byte[] copyName() {
       return Arrays.copyOfRange(buffer, nameOffset, nameOffset + nameLength);
     }
@@ -139,6 +186,15 @@ public final class HashCodec {
 
     /** Moves past one string and returns its length. */
     private int skipString() {
+      int length = position < endOffset ? buffer[position] : -1;
+      if (length < 0 || length >= endOffset - position) {
+        return skipLongString();
+      }
+      position += 1 + length;
+      return length;
+    }
+
+    private int skipLongString() {
       int length = 0;
       for (int index = 0; index < MAX_LENGTH_BYTES && position < endOffset; index++) {
         byte next = buffer[position++];

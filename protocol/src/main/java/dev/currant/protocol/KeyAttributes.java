@@ -82,7 +82,7 @@ public record KeyAttributes(Type type, long deadlineMillis, long sequence) {
       throw new IllegalArgumentException(
           "the value has " + value.length + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
     } else if (isHash()) {
-      HashCodec.decodeFields(value);
+      HashCodec.validateHash(value);
     } else if (isDeleted() && value.length > 0) {
       throw new IllegalArgumentException("the value of a deleted key must be empty");
     }

@@ -14,6 +14,11 @@ public interface RequestCallback<T> {
   /** Says that a write is committed, and will succeed by the monotonic time {@code dueNanos}. */
   default void observeAcknowledgementTime(long dueNanos) {}
 
+  /** Returns whether an update that returns a value may start another attempt. Thread-safe. */
+  default boolean hasRoomForValue() {
+    return true;
+  }
+
   /** Returns whether the sender has given a write up, which then gets no version. Thread-safe. */
   default boolean isAbandoned() {
     return false;

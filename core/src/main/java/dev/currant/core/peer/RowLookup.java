@@ -2,6 +2,7 @@ package dev.currant.core.peer;
 
 import dev.currant.core.spi.Row;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up visible rows for the replica thread without waiting for the disk. */
 public final class RowLookup {
@@ -22,8 +23,15 @@ public final class RowLookup {
 
   /** Returns whether the visible row is cached, and has at least {@code version}. */
   public boolean hasCachedVersionFrom(byte[] key, long version) {
+    Row row = findCachedRow(key);
+    return row != null && row.version >= version;
+  }
+
+  /** Returns the visible row, which is valid until the next lookup, or null if it is not cached. */
+  public @Nullable Row findCachedRow(byte[] key) {
     return local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)
-        && cachedRow.version >= version;
+        ? cachedRow
+        : null;
   }
 
   /** As the other overload, for a caller with a timeout. */
@@ -36,7 +44,7 @@ public final class RowLookup {
    * onRefusal} there if the store refuses the load. The consumer must not keep the row.
    */
   public void lookUpRow(byte[] key, Consumer<Row> consumer, Runnable onRefusal) {
-    if (local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)) {
+    if (findCachedRow(key) != null) {
       consumer.accept(cachedRow);
       return;
     }

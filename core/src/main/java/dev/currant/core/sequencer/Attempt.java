@@ -25,6 +25,8 @@ final class Attempt {
   private final BooleanSupplier withdrawalCheck;
   private final Consumer<OutcomeRecord> outcomeConsumer;
   private boolean hasOutcome;
+  private @Nullable ResultWindow chargedWindow;
+  private int chargedBytes;
 
   Attempt(
       AttemptRecord record,
@@ -70,6 +72,44 @@ final class Attempt {
     return isWithdrawn;
   }
 
+  /**
+   * Charges {@code window} until the outcome for the replies on a string of {@code stringBytes}, or
+   * defers the attempt and returns false. A repeated call charges only a growth.
+   */
+  boolean tryChargeReplies(ResultWindow window, int stringBytes) {
+    if (!returnsValue(updates)) {
+      return true;
+    }
+    // An update can also return the value of an earlier one.
+    int replyBytes = stringBytes + (updates.size() > 1 ? record.updates().length : 0);
+    // One copy is in the receipt, and one in the sender's stream.
+    int costBytes = sender == null ? replyBytes : 2 * replyBytes;
+    if (costBytes <= chargedBytes) {
+      return true;
+    }
+    releaseCharge();
+    if (!window.hasRoom(costBytes, sender == null ? null : sender.peer)) {
+      sendTemporaryBusy("updates return values faster than the sequencer can send them");
+      return false;
+    }
+    window.replaceAmount(0, costBytes);
+    chargedWindow = window;
+    chargedBytes = costBytes;
+    return true;
+  }
+
+  private void releaseCharge() {
+    if (chargedWindow != null) {
+      chargedWindow.replaceAmount(chargedBytes, 0);
+      chargedBytes = 0;
+    }
+  }
+
+  /** Refuses the attempt for a lack of room that the end of other attempts will relieve. */
+  void sendTemporaryBusy(String message) {
+    sendFailure(OutcomeRecord.Kind.BUSY, OutcomeRecord.TEMPORARY_BUSY_VERSION, message);
+  }
+
   void sendReplies(byte[] replies, long version, long dueNanos) {
     sendOutcome(
         new OutcomeRecord(
@@ -95,8 +135,18 @@ final class Attempt {
   private void sendOutcome(OutcomeRecord outcome) {
     if (!hasOutcome) {
       hasOutcome = true;
+      releaseCharge();
       outcomeConsumer.accept(outcome);
     }
+  }
+
+  static boolean returnsValue(List<Update> updates) {
+    for (Update update : updates) {
+      if (update.returnsValue()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static int countUpdates(List<Attempt> attempts) {

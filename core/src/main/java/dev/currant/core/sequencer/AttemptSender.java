@@ -19,17 +19,19 @@ final class AttemptSender {
   }
 
   Attempt createAttempt(AttemptRecord record, long nowNanos) {
+    Attempt attempt =
+        new Attempt(
+            record,
+            peer.index,
+            this,
+            () -> !awaitedAttemptIds.contains(record.attemptId()),
+            outcome -> {
+              awaitedAttemptIds.remove(record.attemptId());
+              peer.appendRecord(outcome);
+            },
+            nowNanos);
     awaitedAttemptIds.add(record.attemptId());
-    return new Attempt(
-        record,
-        peer.index,
-        this,
-        () -> !awaitedAttemptIds.contains(record.attemptId()),
-        outcome -> {
-          awaitedAttemptIds.remove(record.attemptId());
-          peer.appendRecord(outcome);
-        },
-        nowNanos);
+    return attempt;
   }
 
   void receiveConfirmation(ConfirmationRecord record) {

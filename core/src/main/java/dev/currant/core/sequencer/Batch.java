@@ -37,4 +37,8 @@ final class Batch {
     this.streams = streams;
     this.slotEpoch = slotEpoch;
   }
+
+  boolean hasRewrite() {
+    return attempts.stream().anyMatch(Attempt::isRewrite);
+  }
 }

@@ -5,6 +5,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.time.DeadlineClock;
 import dev.currant.core.update.Expiry;
+import dev.currant.core.update.HashIndex;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
@@ -14,6 +15,7 @@ import dev.currant.core.wire.OutcomeRecord;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,13 @@ final class BatchEvaluator {
   private long finalLeadMillis;
 
   /** A {@code base} without a value has at least the version {@code purgeBound}, as in a read. */
-  BatchEvaluator(Entry base, long purgeBound, long stamp, DeadlineClock clock, long nowNanos) {
+  BatchEvaluator(
+      Entry base,
+      long purgeBound,
+      long stamp,
+      DeadlineClock clock,
+      long nowNanos,
+      Function<byte[], HashIndex> hashIndexer) {
     this.base = base;
     this.purgeBound = purgeBound;
     this.stamp = stamp;
@@ -62,7 +70,7 @@ final class BatchEvaluator {
             base.getVersion() < purgeBound
                 ? purgeBound
                 : attributes.getBlindWriteVersion(base.getVersion()));
-    this.evaluator = new UpdateEvaluator(state, stamp, unixMillis);
+    this.evaluator = new UpdateEvaluator(state, stamp, unixMillis, hashIndexer);
     this.lastVersion = stamp;
   }
 
@@ -77,6 +85,11 @@ final class BatchEvaluator {
    */
   long getBaseVersion() {
     return Math.max(base.getVersion(), purgeBound);
+  }
+
+  /** See {@link UpdateEvaluator#getStringBytes}. */
+  int getStringBytes() {
+    return evaluator.getStringBytes();
   }
 
   /** Returns the replies to {@code attempt}, or null if it needs a result. Applies nothing. */
@@ -106,7 +119,8 @@ final class BatchEvaluator {
   }
 
   /** Applies {@code attempts}, once. Those without an answer have been sent a failure. */
-  List<Answer> applyAttempts(List<Attempt> attempts, long resultVersion, ReceiptTable receipts) {
+  List<Answer> applyAttempts(
+      List<Attempt> attempts, long resultVersion, ReceiptTable receipts, ResultWindow window) {
     if (base.getVersion() >= lastVersion) {
       attempts.forEach(
           attempt -> attempt.sendRefusal("a write of the key was stamped at the same time"));
@@ -121,6 +135,10 @@ final class BatchEvaluator {
             OutcomeRecord.Kind.DEFERRED,
             base.getAttributes().getDeadlineClock(shardLeadMillis),
             "the key is about to expire");
+        continue;
+      }
+      // The value may have grown since the attempt was admitted.
+      if (!attempt.tryChargeReplies(window, evaluator.getStringBytes())) {
         continue;
       }
       List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());

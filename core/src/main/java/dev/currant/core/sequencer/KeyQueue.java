@@ -1,12 +1,14 @@
 package dev.currant.core.sequencer;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.update.HashIndex;
 import dev.currant.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The sequencer's state of a key with updates in progress. Owned by the replica thread. */
 final class KeyQueue {
@@ -31,6 +33,8 @@ final class KeyQueue {
   /** The candidates for a base: the key's row, and every entry since, committed or not. */
   private final TreeMap<Long, Entry> entriesByVersion = new TreeMap<>();
 
+  private @Nullable HashIndex lastHashIndex;
+
   KeyQueue(byte[] key) {
     this.key = key;
     this.slot = Slots.computeSlot(key);
@@ -38,6 +42,18 @@ final class KeyQueue {
 
   void observeEntry(Entry entry) {
     entriesByVersion.put(entry.getVersion(), entry);
+  }
+
+  @Nullable Entry findEntry(long version) {
+    return entriesByVersion.get(version);
+  }
+
+  /** Many batches of a busy key are evaluated on one entry, and each of them up to three times. */
+  HashIndex indexHash(byte[] hash) {
+    if (lastHashIndex == null || !lastHashIndex.isIndexOf(hash)) {
+      lastHashIndex = new HashIndex(hash);
+    }
+    return lastHashIndex;
   }
 
   Entry getHighestEntry() {

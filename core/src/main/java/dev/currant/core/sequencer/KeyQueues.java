@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * key. Owned by the replica thread.
  */
 final class KeyQueues {
+  final ResultWindow window;
+
   private final LocalReplica local;
   private final EntryTable table;
   private final Map<ByteBuffer, KeyQueue> queuesByKey = new HashMap<>();
   private final List<KeyQueue> queuesWithArrivals = new ArrayList<>();
   private long baseBytes;
 
-  KeyQueues(LocalReplica local, EntryTable table) {
+  KeyQueues(LocalReplica local, EntryTable table, ResultWindow window) {
+    this.window = window;
     this.local = local;
     this.table = table;
     table.setPendingListener(this::observePayload);
@@ -60,6 +63,7 @@ final class KeyQueues {
   }
 
   void setBaseBytes(KeyQueue queue, int sizeBytes) {
+    window.replaceAmount(queue.baseBytes, sizeBytes);
     baseBytes += sizeBytes - queue.baseBytes;
     queue.baseBytes = sizeBytes;
   }
@@ -86,6 +90,12 @@ final class KeyQueues {
     batch.attempts.forEach(attempt -> attempt.sendRefusal(code, message));
   }
 
+  /** As {@link #refuseBatch}, with {@link Attempt#sendTemporaryBusy}. */
+  void deferBatch(Batch batch, String message) {
+    closeBatch(batch);
+    batch.attempts.forEach(attempt -> attempt.sendTemporaryBusy(message));
+  }
+
   /** Says why a slot move forbids a result of {@code batch}, or returns null. */
   @Nullable String findSlotRefusal(Batch batch) {
     int slot = batch.queue.slot;
@@ -97,12 +107,13 @@ final class KeyQueues {
         : "the sequencer is still copying the slot's rows";
   }
 
-  BatchEvaluator createEvaluator(Entry base, long stamp) {
+  BatchEvaluator createEvaluator(KeyQueue queue, Entry base, long stamp) {
     long purgeBound =
         base.getValue() != null
             ? 0
             : local.slots.getView().getPurgeBound(base.getSlot(), local.purgeBound.getKnownBound());
-    return new BatchEvaluator(base, purgeBound, stamp, local.deadlineClock, local.getNowNanos());
+    return new BatchEvaluator(
+        base, purgeBound, stamp, local.deadlineClock, local.getNowNanos(), queue::indexHash);
   }
 
   private void observePayload(Payload payload) {

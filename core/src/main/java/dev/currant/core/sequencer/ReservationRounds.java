@@ -127,7 +127,7 @@ public final class ReservationRounds {
   /** A needless result would raise the key's version, and so fail the next {@code IFVERSION}. */
   private boolean requiresResult(Batch batch) {
     BatchEvaluator evaluator =
-        queues.createEvaluator(batch.queue.takeBase(batch.version), batch.version);
+        queues.createEvaluator(batch.queue, batch.queue.takeBase(batch.version), batch.version);
     for (Attempt attempt : batch.attempts) {
       if (evaluator.evaluateIfUnchanged(attempt) == null) {
         return true;
@@ -218,8 +218,9 @@ public final class ReservationRounds {
     Entry base = batch.queue.takeBase(batch.version);
     BatchEvaluator evaluator =
         queues.createEvaluator(
-            base, BatchEvaluator.computeFirstStamp(batch.attempts, batch.version));
-    List<Answer> answers = evaluator.applyAttempts(batch.attempts, batch.version, receipts);
+            batch.queue, base, BatchEvaluator.computeFirstStamp(batch.attempts, batch.version));
+    List<Answer> answers =
+        evaluator.applyAttempts(batch.attempts, batch.version, receipts, queues.window);
     if (batch.attempts.stream().anyMatch(Attempt::isRewrite)) {
       evaluator.finalizeDeadlineThrough(
           batch.version

@@ -13,7 +13,9 @@ import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.ConfirmationRecord;
 import dev.currant.core.wire.OutcomeRecord;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forms a batch from the attempts of each key, stamps it, and passes it to {@link
@@ -55,6 +58,15 @@ public final class Sequencer {
 
   private static final int MAX_LOAD_COUNT = 64;
 
+  /**
+   * Copying and indexing large rows at this rate takes up to a third of the replica thread, and a
+   * burst of them delays its heartbeats by about 10 ms.
+   */
+  private static final double LARGE_ROW_BYTES_PER_SECOND = 200e6;
+
+  private static final double LARGE_ROW_BURST_SECONDS = 0.03;
+  private static final String LARGE_ROWS_MESSAGE = "too many updates of large rows are in progress";
+
   /** The writes of a voter within this round trip are awaited, however near the quorum is. */
   private static final long AWAITED_ROUND_TRIP_NANOS = 150 * MILLISECOND;
 
@@ -67,6 +79,8 @@ public final class Sequencer {
   private final KeyQueues queues;
   private final UnchangedRowReader unchangedRows;
   private final RowLookup rowLookup;
+  private final RowLookup smallRowLookup;
+  private final TokenBucket largeRowBudget = new TokenBucket(LARGE_ROW_BURST_SECONDS);
   private final Map<Integer, AttemptSender> sendersByIndex = new HashMap<>();
 
   /** In order of version. */
@@ -89,10 +103,11 @@ public final class Sequencer {
     this.peers = peers;
     this.writes = writes;
     this.selector = selector;
-    this.queues = new KeyQueues(local, table);
-    this.unchangedRows = new UnchangedRowReader(local, reader, queues::addAttempt);
+    this.queues = new KeyQueues(local, table, new ResultWindow(local, peers));
+    this.unchangedRows = new UnchangedRowReader(local, reader, queues.window, queues::addAttempt);
     this.rounds = new ReservationRounds(local, peers, replicator, queues, unchangedRows);
     this.rowLookup = new RowLookup(local, Integer.MAX_VALUE);
+    this.smallRowLookup = new RowLookup(local, ResultWindow.MIN_LARGE_BYTES);
   }
 
   public void receiveAttempt(Peer sender, AttemptRecord record, long nowNanos) {
@@ -203,38 +218,88 @@ public final class Sequencer {
       return;
     }
     byte[] key = batch.queue.key;
-    loadCount++;
-    rowLookup.lookUpRow(
-        key,
-        row -> {
-          loadCount--;
-          // A purge may have removed the tombstone above an entry that the queue has observed.
-          if (local.purgeBound.getKnownBound() == purgeBound) {
-            requestStamps(batch, row.toEntry(key));
-          } else {
-            queues.refuseBatch(
-                batch, ErrorCode.UNAVAILABLE, "a purge began while the row was read");
-          }
-        },
-        () -> {
-          loadCount--;
-          queues.refuseBatch(batch, ErrorCode.BUSY, "the row could not be read from the disk");
-        });
+    Row cached = smallRowLookup.findCachedRow(key);
+    Entry known = cached == null ? null : findKnownEntry(batch.queue, cached);
+    if (known != null) {
+      receiveRow(batch, known, /* isCharged= */ false, purgeBound);
+    } else if (cached == null || tryChargeRow(batch, cached.valueLength)) {
+      boolean isCharged = cached != null;
+      loadCount++;
+      rowLookup.lookUpRow(
+          key,
+          row -> {
+            loadCount--;
+            if (isCharged || tryChargeRow(batch, row.valueLength)) {
+              receiveRow(batch, row.toEntry(key), /* isCharged= */ true, purgeBound);
+            }
+          },
+          () -> {
+            loadCount--;
+            queues.refuseBatch(batch, ErrorCode.BUSY, "the row could not be read from the disk");
+          });
+    }
   }
 
-  private void requestStamps(Batch batch, Entry row) {
+  /** Returns null if {@code row} is large, and {@code queue} has no copy of it. */
+  private static @Nullable Entry findKnownEntry(KeyQueue queue, Row row) {
+    return row.isValueOmitted() ? queue.findEntry(row.version) : row.toEntry(queue.key);
+  }
+
+  /** Charges the replica thread's work on a row, or defers {@code batch} and returns false. */
+  private boolean tryChargeRow(Batch batch, int rowBytes) {
+    if (hasTimeForRow(rowBytes) || batch.hasRewrite()) {
+      return true;
+    }
+    queues.deferBatch(batch, LARGE_ROWS_MESSAGE);
+    return false;
+  }
+
+  private boolean hasTimeForRow(int rowBytes) {
+    largeRowBudget.refillTokens(LARGE_ROW_BYTES_PER_SECOND, local.getNowNanos());
+    return rowBytes < ResultWindow.MIN_LARGE_BYTES || largeRowBudget.tryTakeTokens(rowBytes);
+  }
+
+  private void receiveRow(Batch batch, Entry row, boolean isCharged, long purgeBound) {
+    // A purge may have removed the tombstone above an entry that the queue has observed.
+    if (local.purgeBound.getKnownBound() == purgeBound) {
+      requestStamps(batch, row, isCharged);
+    } else {
+      queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "a purge began while the row was read");
+    }
+  }
+
+  /** {@code isCharged} says whether {@link #tryChargeRow} has admitted the batch. */
+  private void requestStamps(Batch batch, Entry row, boolean isCharged) {
     long nowNanos = local.getNowNanos();
     KeyQueue queue = batch.queue;
     queue.observeEntry(row);
     Entry highest =
         queue.waitingUpdateCount == 0 ? queue.takeBase(Long.MAX_VALUE) : queue.getHighestEntry();
-    BatchEvaluator evaluator = queues.createEvaluator(highest, local.clock.getClockAt(nowNanos));
+    BatchEvaluator evaluator =
+        queues.createEvaluator(queue, highest, local.clock.getClockAt(nowNanos));
+    boolean hasRewrite = batch.hasRewrite();
+    // A rewrite ends reservations for which reads wait.
+    boolean hasRoomForResult =
+        queue.waitingUpdateCount > 0
+            || hasRewrite
+            || queues.window.hasRoom(highest.getSizeBytes(), /* receiver= */ null);
     List<Attempt> unchanged = new ArrayList<>();
-    batch.attempts.removeIf(
-        attempt -> evaluator.evaluateIfUnchanged(attempt) != null && unchanged.add(attempt));
-    if (!unchanged.isEmpty()) {
+    List<Attempt> changing = new ArrayList<>(batch.attempts.size());
+    for (Attempt attempt : batch.attempts) {
+      boolean isUnchanged = evaluator.evaluateIfUnchanged(attempt) != null;
+      if (!isUnchanged && !hasRoomForResult) {
+        attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE);
+      } else if (attempt.tryChargeReplies(queues.window, evaluator.getStringBytes())) {
+        (isUnchanged ? unchanged : changing).add(attempt);
+      }
+    }
+    batch.attempts.clear();
+    batch.attempts.addAll(changing);
+    if (!unchanged.isEmpty() && (isCharged || hasTimeForRow(highest.getSizeBytes()))) {
       unchangedRows.answerAttempts(
           queue.key, queue.slot, highest.getSizeBytes(), unchanged, nowNanos);
+    } else {
+      unchanged.forEach(attempt -> attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE));
     }
     if (batch.attempts.isEmpty()) {
       queues.closeBatch(batch);
@@ -242,10 +307,8 @@ public final class Sequencer {
     }
     // A key's waiting batches are likely to share one result.
     int resultBytes = queue.waitingUpdateCount == 0 ? highest.getSizeBytes() : 0;
-    boolean hasRewrite = false;
     for (Attempt attempt : batch.attempts) {
       resultBytes = Math.max(resultBytes, attempt.record.updates().length);
-      hasRewrite |= attempt.isRewrite();
     }
     batch.updateCount = Math.max(1, Attempt.countUpdates(batch.attempts));
     queue.waitingUpdateCount += batch.updateCount;

@@ -8,6 +8,7 @@ import dev.currant.core.due.VersionSelector;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
+import dev.currant.core.update.HashIndex;
 import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
@@ -21,12 +22,18 @@ import java.util.function.Consumer;
 final class UnchangedRowReader {
   private final LocalReplica local;
   private final ReplicaReader reader;
+  private final ResultWindow window;
   private final Consumer<Attempt> changeConsumer;
   private final RequestOptions options = new RequestOptions();
   private long readBytes;
 
   /** {@code changeConsumer} gets the attempts that would change the row after all. */
-  UnchangedRowReader(LocalReplica local, ReplicaReader reader, Consumer<Attempt> changeConsumer) {
+  UnchangedRowReader(
+      LocalReplica local,
+      ReplicaReader reader,
+      ResultWindow window,
+      Consumer<Attempt> changeConsumer) {
+    this.window = window;
     this.local = local;
     this.reader = reader;
     this.changeConsumer = changeConsumer;
@@ -91,12 +98,13 @@ final class UnchangedRowReader {
               /* purgeBound= */ 0,
               local.clock.readClock(),
               local.deadlineClock,
-              local.getNowNanos());
+              local.getNowNanos(),
+              HashIndex::new);
       for (Attempt attempt : attempts) {
         List<UpdateReply> replies = evaluator.evaluateIfUnchanged(attempt);
         if (replies == null) {
           changeConsumer.accept(attempt);
-        } else {
+        } else if (attempt.tryChargeReplies(window, evaluator.getStringBytes())) {
           attempt.sendReplies(
               UpdateCodec.encodeReplies(replies), row.getVersion(), Times.DISTANT_PAST);
         }

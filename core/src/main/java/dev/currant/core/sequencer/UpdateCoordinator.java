@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * replica thread, except {@link #submitUpdates}.
  */
 public final class UpdateCoordinator {
+  public static final String UNREAD_VALUES_MESSAGE =
+      "updates return values faster than clients read them";
+
   private static final long MAX_ADMITTED_BYTES = 64 << 20;
 
   /** The replies may repeat the group's values and the key's, and must also fit into a record. */
@@ -72,6 +75,7 @@ public final class UpdateCoordinator {
   /** The requests that wait for a retry or for the {@link ReplyGate}. */
   private final Set<UpdateRequest> delayedRequests = new LinkedHashSet<>();
 
+  private final DeferredRequests deferredRequests;
   private final @Nullable SequencerLink[] links;
   private long lastAttemptId;
 
@@ -91,6 +95,7 @@ public final class UpdateCoordinator {
     this.sequencer = sequencer;
     this.replyGate = new ReplyGate(local, replicator, reader);
     this.inbox = new RequestInbox<>(local, this::receiveRequest, () -> local.batchIntervalNanos);
+    this.deferredRequests = new DeferredRequests(local.timers);
     this.links = new SequencerLink[local.config.replicaCount()];
   }
 
@@ -137,6 +142,10 @@ public final class UpdateCoordinator {
         link.attemptIds.forEach(attemptId -> scheduleAttemptTimeout(attemptId, nowNanos));
       }
     }
+    UpdateRequest repeated = deferredRequests.pollRequest(nowNanos);
+    if (repeated != null) {
+      unsentRequests.add(repeated);
+    }
     if (!unsentRequests.isEmpty()) {
       sendRequests(selector.selectSequencer(nowNanos), nowNanos);
     }
@@ -145,7 +154,7 @@ public final class UpdateCoordinator {
         link.confirmAttempts(writes.getReservedClock(), this::isAttemptAwaited);
       }
     }
-    return nextNanos;
+    return Math.min(nextNanos, deferredRequests.getNextDueNanos());
   }
 
   private boolean isAttemptAwaited(long attemptId) {
@@ -165,7 +174,11 @@ public final class UpdateCoordinator {
   public void failAllRequests(String reason) {
     inbox.deliverRequests(local.getNowNanos());
     for (Iterable<UpdateRequest> requests :
-        List.of(unsentRequests, requestsByAttemptId.values(), delayedRequests)) {
+        List.of(
+            unsentRequests,
+            requestsByAttemptId.values(),
+            delayedRequests,
+            deferredRequests.requests)) {
       requests.forEach(request -> request.reportFailure(ErrorCode.UNAVAILABLE, reason));
     }
   }
@@ -225,6 +238,8 @@ public final class UpdateCoordinator {
       unsentRequests.remove();
       if (isFull) {
         request.reportFailure(ErrorCode.BUSY, "updates arrive faster than they are forwarded");
+      } else if (!request.hasRoomForReplies()) {
+        deferredRequests.addRequest(request, UNREAD_VALUES_MESSAGE, nowNanos);
       } else if (!request.hasOutcome() && !failIfUnavailable(request, nowNanos)) {
         sendAttempt(request, link, nowNanos);
       }
@@ -346,7 +361,11 @@ public final class UpdateCoordinator {
       }
       case BUSY -> {
         request.attemptId = 0;
-        request.reportFailure(ErrorCode.BUSY, outcome.getMessage());
+        if (outcome.version() == OutcomeRecord.TEMPORARY_BUSY_VERSION) {
+          deferredRequests.addRequest(request, outcome.getMessage(), nowNanos);
+        } else {
+          request.reportFailure(ErrorCode.BUSY, outcome.getMessage());
+        }
       }
       case UNCONFIRMED -> {
         request.recordPossibleResult(outcome.version(), outcome.version() + 1);

@@ -2,6 +2,7 @@ package dev.currant.core.sequencer;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.Times;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.update.UpdateReply;
@@ -19,6 +20,7 @@ final class UpdateRequest {
 
   final byte[] key;
   final boolean isRewrite;
+  final boolean returnsValue;
   final long submitNanos;
   final long deadlineNanos;
   final long beforeClock;
@@ -41,6 +43,9 @@ final class UpdateRequest {
   long attemptAfterClock;
   long attemptBeforeClock;
 
+  /** When a wait in {@link DeferredRequests} ends. */
+  long deferralEndNanos = Times.DISTANT_PAST;
+
   int refusalCount;
   String lastFailure = "no sequencer answered before the deadline";
 
@@ -57,6 +62,7 @@ final class UpdateRequest {
     this.key = key;
     this.encodedUpdates = UpdateCodec.encodeUpdates(updates);
     this.isRewrite = updates.isEmpty();
+    this.returnsValue = Attempt.returnsValue(updates);
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.beforeClock = options.beforeClock;
@@ -89,7 +95,15 @@ final class UpdateRequest {
   }
 
   boolean isPastHalfDeadline(long nowNanos) {
-    return nowNanos - submitNanos >= deadlineNanos - nowNanos;
+    return nowNanos >= getHalfDeadlineNanos();
+  }
+
+  long getHalfDeadlineNanos() {
+    return deadlineNanos - (deadlineNanos - submitNanos) / 2;
+  }
+
+  boolean hasRoomForReplies() {
+    return !returnsValue || callback == null || callback.hasRoomForValue();
   }
 
   boolean hasOutcome() {

@@ -8,17 +8,21 @@ import dev.currant.core.update.UpdateReply.Status;
 import dev.currant.protocol.HashCodec;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates one batch of a key's updates, with Valkey's semantics. The outcome depends only on the
- * base, the stamp and the updates. A hash is decoded at most once, and encoded by {@link
- * #getState}. Owned by one thread.
+ * base, the stamp and the updates. A hash is never decoded: {@link #getState} merges the changed
+ * fields into it. Owned by one thread.
  */
 public final class UpdateEvaluator {
   private static final int MAX_INTEGER_BYTES = Long.toString(Long.MIN_VALUE).length();
@@ -28,15 +32,15 @@ public final class UpdateEvaluator {
 
   private final long unixMillis;
 
-  /** A string, or a hash that is not decoded. Null if {@link #fields} is not. */
+  private final Function<byte[], HashIndex> hashIndexer;
+
+  /** A string, or a hash of which no field has been accessed. Null if {@link #fields} is not. */
   private byte @Nullable [] value;
 
-  /** The decoded hash, which is never empty. */
-  private @Nullable SortedMap<byte[], byte[]> fields;
+  /** The hash, which is never empty. */
+  private @Nullable HashEditor fields;
 
-  /** The encoded size of the hash, or 0 if the key is no hash. */
-  private int hashBytes;
-
+  private boolean isHash;
   private long deadlineMillis;
   private long sequence;
   private long version;
@@ -48,9 +52,16 @@ public final class UpdateEvaluator {
    * stamp}.
    */
   public UpdateEvaluator(KeyState base, long stamp, long unixMillis) {
+    this(base, stamp, unixMillis, HashIndex::new);
+  }
+
+  /** As the other overload. {@code hashIndexer} may return an index that it has created before. */
+  public UpdateEvaluator(
+      KeyState base, long stamp, long unixMillis, Function<byte[], HashIndex> hashIndexer) {
+    this.hashIndexer = hashIndexer;
     this.unixMillis = unixMillis;
     value = base.value();
-    hashBytes = base.isHash() && value != null ? value.length : 0;
+    isHash = base.isHash() && value != null;
     deadlineMillis = value == null ? NO_DEADLINE : base.deadlineMillis();
     sequence = base.sequence();
     version = base.version();
@@ -89,9 +100,14 @@ public final class UpdateEvaluator {
     return changed;
   }
 
+  /** Returns the length of the value that an update would return now. */
+  public int getStringBytes() {
+    return value == null || isHash ? 0 : value.length;
+  }
+
   public KeyState getState() {
-    byte[] encoded = fields == null ? value : HashCodec.encodeFields(fields);
-    return new KeyState(encoded, isHash(), deadlineMillis, sequence, version, blindWriteVersion);
+    byte[] encoded = fields == null ? value : fields.encodeHash();
+    return new KeyState(encoded, isHash, deadlineMillis, sequence, version, blindWriteVersion);
   }
 
   /**
@@ -127,12 +143,12 @@ public final class UpdateEvaluator {
   }
 
   private boolean hasWrongType(Update update) {
-    boolean isString = hasValue() && !isHash();
+    boolean isString = hasValue() && !isHash;
     return switch (update) {
       case Update.Replace replace ->
-          isHash() && (replace.returnsValue() || replace.condition() == Update.Condition.EQUAL);
-      case Update.Increment increment -> increment.field() == null ? isHash() : isString;
-      case Update.Expire expire -> isHash() && expire.returnsValue();
+          isHash && (replace.returnsValue() || replace.condition() == Update.Condition.EQUAL);
+      case Update.Increment increment -> increment.field() == null ? isHash : isString;
+      case Update.Expire expire -> isHash && expire.returnsValue();
       case Update.SetFields _, Update.DeleteFields _ -> isString;
       case Update.Store _ -> false;
     };
@@ -171,7 +187,7 @@ public final class UpdateEvaluator {
         () -> {
           sequence = attributes.sequence();
           storeString(attributes.isDeleted() ? null : update.value());
-          hashBytes = attributes.isHash() ? update.value().length : 0;
+          isHash = attributes.isHash();
           storeExpiry(
               attributes.hasDeadline()
                   ? new Expiry(Expiry.Kind.ABSOLUTE, attributes.deadlineMillis())
@@ -205,7 +221,7 @@ public final class UpdateEvaluator {
 
   private Decision decideIncrement(Update.Increment update) {
     byte[] field = update.field();
-    byte[] text = field == null ? value : getFields().get(field);
+    byte[] text = field == null ? value : copyNumberText(getFields().findValue(field));
     OptionalLong parsed = text == null ? OptionalLong.of(0) : parseInteger(text);
     if (parsed.isEmpty()) {
       return keepRow(field == null ? Status.NOT_INTEGER : Status.FIELD_NOT_INTEGER, 0);
@@ -227,13 +243,23 @@ public final class UpdateEvaluator {
         : decideFieldWrites(Map.of(field, sumText), sum);
   }
 
+  /** Copies enough of {@code value} for {@link #parseInteger} to judge it. */
+  private static byte @Nullable [] copyNumberText(@Nullable ByteBuffer value) {
+    if (value == null) {
+      return null;
+    }
+    byte[] text = new byte[Math.min(value.remaining(), MAX_INTEGER_BYTES + 1)];
+    value.get(text);
+    return text;
+  }
+
   private Decision decideSetFields(Update.SetFields update) {
-    SortedMap<byte[], byte[]> current = getFields();
+    HashEditor current = getFields();
     SortedMap<byte[], byte[]> writes = HashCodec.createFieldMap();
     int newFieldCount = 0;
     for (int index = 0; index < update.namesAndValues().size(); index += 2) {
       byte[] name = update.namesAndValues().get(index);
-      boolean isNew = !current.containsKey(name) && !writes.containsKey(name);
+      boolean isNew = current.measureField(name) == 0 && !writes.containsKey(name);
       newFieldCount += isNew ? 1 : 0;
       if (isNew || !update.keepsExisting()) {
         writes.put(name, update.namesAndValues().get(index + 1));
@@ -244,50 +270,41 @@ public final class UpdateEvaluator {
 
   @SuppressWarnings("ArrayAsKeyOfSetOrMap") // The map is only iterated.
   private Decision decideFieldWrites(Map<byte[], byte[]> writes, long number) {
-    SortedMap<byte[], byte[]> current = getFields();
-    int addedBytes = 0;
+    HashEditor current = getFields();
+    int hashBytes = current.getSizeBytes();
     for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
-      byte[] previous = current.get(write.getKey());
-      addedBytes += HashCodec.measureField(write.getKey(), write.getValue());
-      addedBytes -= previous == null ? 0 : HashCodec.measureField(write.getKey(), previous);
+      hashBytes += HashCodec.measureField(write.getKey(), write.getValue());
+      hashBytes -= current.measureField(write.getKey());
     }
 
-    int newHashBytes = hashBytes + addedBytes;
-    if (newHashBytes > Limits.MAX_VALUE_BYTES) {
-      return keepRow(Status.HASH_TOO_LARGE, newHashBytes);
+    if (hashBytes > Limits.MAX_VALUE_BYTES) {
+      return keepRow(Status.HASH_TOO_LARGE, hashBytes);
     }
     return changeRow(
         number,
         () -> {
-          current.putAll(writes);
+          writes.forEach(current::putField);
           fields = current;
-          hashBytes = newHashBytes;
+          isHash = true;
         });
   }
 
   private Decision decideDeleteFields(List<byte[]> names) {
-    SortedMap<byte[], byte[]> current = getFields();
-    SortedMap<byte[], byte[]> deleted = HashCodec.createFieldMap();
+    HashEditor current = getFields();
+    SortedSet<byte[]> deletedNames = new TreeSet<>(Arrays::compareUnsigned);
+    int deletedBytes = 0;
     for (byte[] name : names) {
-      byte[] fieldValue = current.get(name);
-      if (fieldValue != null) {
-        deleted.put(name, fieldValue);
-      }
+      int fieldBytes = current.measureField(name);
+      deletedBytes += fieldBytes > 0 && deletedNames.add(name) ? fieldBytes : 0;
     }
 
-    if (deleted.isEmpty()) {
+    if (deletedNames.isEmpty()) {
       return keepRow(Status.SKIPPED, 0);
-    } else if (deleted.size() == current.size()) {
-      return changeRow(deleted.size(), () -> storeString(null));
+    } else if (deletedBytes == current.getSizeBytes()) {
+      return changeRow(deletedNames.size(), () -> storeString(null));
     }
     return changeRow(
-        deleted.size(),
-        () ->
-            deleted.forEach(
-                (name, fieldValue) -> {
-                  current.remove(name);
-                  hashBytes -= HashCodec.measureField(name, fieldValue);
-                }));
+        deletedNames.size(), () -> deletedNames.forEach(name -> current.putField(name, null)));
   }
 
   private Decision keepRow(Status status, long number) {
@@ -309,24 +326,20 @@ public final class UpdateEvaluator {
     return value != null || fields != null;
   }
 
-  private boolean isHash() {
-    return hashBytes > 0;
-  }
-
-  /** Returns the fields of the hash, or a new, empty map if the key is missing. */
-  private SortedMap<byte[], byte[]> getFields() {
+  /** Returns the fields of the hash, or a new, empty editor if the key is missing. */
+  private HashEditor getFields() {
     if (value != null) {
-      fields = HashCodec.decodeFields(value);
+      fields = new HashEditor(hashIndexer.apply(value));
       value = null;
     }
-    return fields == null ? HashCodec.createFieldMap() : fields;
+    return fields == null ? new HashEditor(HashIndex.EMPTY) : fields;
   }
 
   /** Keeps the deadline, unless {@code newValue} is null, which deletes the key. */
   private void storeString(byte @Nullable [] newValue) {
     value = newValue;
     fields = null;
-    hashBytes = 0;
+    isHash = false;
     deadlineMillis = newValue == null ? NO_DEADLINE : deadlineMillis;
   }
 

@@ -15,6 +15,9 @@ import java.nio.ByteBuffer;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record OutcomeRecord(long attemptId, Kind kind, long version, long dueNanos, byte[] body)
     implements StreamRecord {
+  /** The version of a {@link Kind#BUSY} after which the sender should repeat the attempt. */
+  public static final long TEMPORARY_BUSY_VERSION = 1;
+
   static final byte TAG = 0x48;
   private static final Kind[] KINDS = Kind.values();
 

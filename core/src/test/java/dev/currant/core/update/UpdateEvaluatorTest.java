@@ -7,14 +7,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.sun.management.ThreadMXBean;
 import dev.currant.core.update.Update.Condition;
 import dev.currant.core.update.UpdateReply.Status;
 import dev.currant.protocol.HashCodec;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.Limits;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Covers what Valkey lacks. The server's {@code ValkeyComparisonTest} covers the rest. */
@@ -104,6 +108,51 @@ class UpdateEvaluatorTest {
     byte[] encoded = evaluator.getState().value();
     assertThat(encoded).hasSize(Limits.MAX_VALUE_BYTES);
     assertThat(HashCodec.decodeFields(encoded).get(encodeText("b"))).hasSize(128);
+  }
+
+  @Test
+  void randomFieldUpdatesMatchAMapOfTheFields() {
+    SplittableRandom random = new SplittableRandom(1);
+    SortedMap<byte[], byte[]> expected = HashCodec.createFieldMap();
+    KeyState state = createEvaluator("", STAMP_MILLIS, NO_SEQUENCE).getState();
+    for (int batchIndex = 0; batchIndex < 500; batchIndex++) {
+      UpdateEvaluator evaluator = new UpdateEvaluator(state, STAMP, STAMP_MILLIS);
+      int nameCount = batchIndex < 250 ? 3 : 60;
+      for (int count = random.nextInt(8); count > 0; count--) {
+        byte[] name = encodeText("f".repeat(random.nextInt(2) * 130) + random.nextInt(nameCount));
+        byte[] value = encodeText("v".repeat(random.nextInt(3) * 100));
+        boolean deletes = random.nextInt(3) == 0;
+        Update update =
+            deletes
+                ? new Update.DeleteFields(List.of(name, name))
+                : new Update.SetFields(List.of(name, name, name, value), false);
+        boolean existed = (deletes ? expected.remove(name) : expected.put(name, value)) != null;
+
+        assertThat(evaluator.applyUpdate(update, STAMP).number())
+            .isEqualTo(existed == deletes ? 1 : 0);
+      }
+      state = evaluator.getState();
+      assertThat(state.value())
+          .isEqualTo(expected.isEmpty() ? null : HashCodec.encodeFields(expected));
+    }
+  }
+
+  /** Objects for each field took the replica thread tens of milliseconds for each evaluation. */
+  @Test
+  void updateOfAWideHashAllocatesNoObjectPerField() {
+    UpdateEvaluator builder = createEvaluator("", STAMP_MILLIS, NO_SEQUENCE);
+    for (int index = 0; index < 100_000; index++) {
+      builder.applyUpdate(createFieldWrite("" + index, 0), STAMP);
+    }
+    KeyState base = builder.getState();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    UpdateEvaluator evaluator = new UpdateEvaluator(base, STAMP, STAMP_MILLIS);
+    evaluator.applyUpdate(new Update.Increment(encodeText("stock"), 1), STAMP);
+
+    assertThat(evaluator.getState().isHash()).isTrue();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4_000_000);
   }
 
   @Test
