@@ -6,6 +6,7 @@ import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.currant.server.io.IoThread;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests for far more 1 MiB values than the row cache and {@code client_memory_mb} hold. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -71,20 +74,23 @@ final class LargeValueTest {
     assertThat(getAllocatedBytes() - startBytes).isLessThan(100L * VALUE.length());
   }
 
-  @Test
-  void pipelinesOfCachedValuesTakeTurns(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"GET large", "HGET large field", "HGET hash missing", "HLEN hash"})
+  void pipelinesThatReadLargeRowsTakeTurns(String command, @TempDir Path directory)
+      throws Exception {
     Map<String, String> settings = Map.of("io_threads", "1", "slow_log_threshold_ms", "0");
     try (TestCluster logging =
             new TestCluster(directory, List.of("a"), 1, settings).startAllNodes();
         TestClient first = logging.connectTo("a0");
         TestClient second = logging.connectTo("a0")) {
       first.getList("CSET", "large", VALUE, "DEADLINE", "60000");
+      first.getList("CUPDATE", "4", "HSET", "hash", "f", VALUE.substring(5), "DEADLINE", "60000");
       second.runCommand("SLOWLOG", "RESET");
       // Sent on the I/O thread, so that its next poll reports both sockets.
       Callable<Boolean> sendPipelines =
           () -> {
-            first.sendText(encodeLine("GET large").repeat(3));
-            second.sendText(encodeLine("GET large").repeat(3));
+            first.sendText(encodeLine(command).repeat(3));
+            second.sendText(encodeLine(command).repeat(3));
             return true;
           };
       getEventLoop(logging).submit(sendPipelines).get();
@@ -124,6 +130,33 @@ final class LargeValueTest {
     client.sendText(
         String.join("", names.map(name -> encodeLine(name + String.join(" ", keys))).toList()));
     assertThat(client.readReplies(3)).containsExactly(80L, 80L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " QUORUM DEADLINE 60000"})
+  void replyLimitAppliesToTheEncodedFieldsOfHashes(String options) throws Exception {
+    StringBuilder fields = new StringBuilder();
+    for (int index = 0; index < 100_000; index++) {
+      fields.append("\6%06d\1x".formatted(index));
+    }
+    client.getList("CSET", "wide", fields.toString(), "ATTRIBUTES", "hash", "DEADLINE", "60000");
+    client.sendText(encodeLine("CMGET 19" + " wide".repeat(19) + options));
+    assertThat(client.readLine()).matches("-ERR reply exceeds the limit.*|-BUSY .*for the reply");
+  }
+
+  @Test
+  void multiGetCopiesNoHash() throws Exception {
+    client.getList("CUPDATE", "4", "HSET", "hash", "f", VALUE.substring(5), "DEADLINE", "60000");
+    long startBytes = getCopiedBytes();
+
+    assertThat(client.getList("MGET", "hash", "hash")).containsExactly(null, null);
+
+    assertThat(getCopiedBytes() - startBytes).isLessThan(VALUE.length());
+  }
+
+  private long getCopiedBytes() throws Exception {
+    IoThread thread = cluster.getNode("a0").getIoThreads().getFirst();
+    return thread.getEventLoop().submit(thread.getWriter()::getTotalBulkBytes).get();
   }
 
   private void writeValue(String key) throws IOException {

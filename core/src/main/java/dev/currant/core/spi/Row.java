@@ -30,6 +30,9 @@ public class Row {
   /** Set by the reader. Of a longer value, a store need only set {@link #valueLength}. */
   public int maxValueBytes = Integer.MAX_VALUE;
 
+  /** Set by the reader. Treats every hash as longer than {@link #maxValueBytes}. */
+  public boolean omitsHashes;
+
   /** Set by the reader. Disk reads with different ids take turns. */
   public long clientId;
 
@@ -150,9 +153,9 @@ public class Row {
     return (headerFlags & RowHeader.HAS_SEQUENCE) == 0 ? RowAttributes.NO_SEQUENCE : sequence;
   }
 
-  /** Returns true if the value exceeds {@link #maxValueBytes}, so only its length is known. */
+  /** Returns true if the reader needs only the value's length. See {@link #maxValueBytes}. */
   public final boolean isValueOmitted() {
-    return valueLength > maxValueBytes;
+    return valueLength > maxValueBytes || (omitsHashes && isHash());
   }
 
   /** Returns the index for the value in the array of the last {@link #reserveValue}. */

@@ -63,7 +63,7 @@ public final class CommandExecutor {
     Topology topology = services.config().getTopology();
     taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
     settings = new RequestSettings(taggedToken);
-    recorder = new CommandRecorder(services.metrics(), arguments, dispatcher, random);
+    recorder = new CommandRecorder(services.metrics(), arguments, writer, dispatcher, random);
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands =
         new KeyCommands(
@@ -188,7 +188,7 @@ public final class CommandExecutor {
       session.agedClock.recordCommand(settings, pendingReply);
     }
     recorder.recordCommand(
-        session, types[commandIndex], pendingReply, errorCode, writer.getSize() - start);
+        session, types[commandIndex], pendingReply, errorCode, bodyStart, writer.getSize() - start);
     boolean hasImport = !tagged && settings.explicitToken;
     boolean isRefused = errorCode != null;
     if (pendingReply == null) {

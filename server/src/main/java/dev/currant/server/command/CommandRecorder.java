@@ -11,6 +11,7 @@ import dev.currant.server.metrics.RequestSampler;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.UpdateRequest;
 import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.RespWriter;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -24,32 +25,44 @@ final class CommandRecorder {
 
   private final RequestMetrics metrics;
   private final Arguments arguments;
+  private final RespWriter writer;
   private final Dispatcher dispatcher;
   private final SplittableRandom random;
   private final RequestSampler sampler;
   private final int minTimedReplyBytes;
 
   CommandRecorder(
-      RequestMetrics metrics, Arguments arguments, Dispatcher dispatcher, SplittableRandom random) {
+      RequestMetrics metrics,
+      Arguments arguments,
+      RespWriter writer,
+      Dispatcher dispatcher,
+      SplittableRandom random) {
     this.random = random;
     this.metrics = metrics;
     this.arguments = arguments;
+    this.writer = writer;
     this.dispatcher = dispatcher;
     this.sampler = new RequestSampler(random, dispatcher.getClock().getMonotonicNanos());
     this.minTimedReplyBytes =
         metrics.slowLog.logsEveryCommand() ? 0 : ClientActivity.LARGE_REPLY_BYTES;
   }
 
-  /** {@code errorCode} and {@code replyBytes} apply if {@code pendingReply} is null. */
+  /**
+   * The parameters after {@code pendingReply} apply if it is null.
+   *
+   * @param errorCode why the command was refused before it ran
+   * @param bodyOffset where the writer has the reply, after any tag
+   */
   void recordCommand(
       ClientSession session,
       @Nullable CommandType type,
       @Nullable PendingReply pendingReply,
       @Nullable ErrorCode errorCode,
+      int bodyOffset,
       int replyBytes) {
     ClientActivity activity = session.activity;
     if (sampler.isSampleDue()) {
-      sampleRequest(type, pendingReply, errorCode, activity.lastInputNanos);
+      sampleRequest(type, pendingReply, errorCode, bodyOffset, activity.lastInputNanos);
     }
     if (type == null || errorCode != null) {
       return;
@@ -71,6 +84,7 @@ final class CommandRecorder {
       @Nullable CommandType type,
       @Nullable PendingReply pendingReply,
       @Nullable ErrorCode errorCode,
+      int bodyOffset,
       long arrivalNanos) {
     int weight = sampler.takeSample(arrivalNanos);
     metrics.commandCount.add(weight);
@@ -84,7 +98,7 @@ final class CommandRecorder {
             : isWrite ? metrics.writes : metrics.reads;
     RequestSample sample = metrics.createSample(histogram, arrivalNanos, weight);
     if (pendingReply == null) {
-      sample.recordCompletion(errorCode);
+      sample.recordCompletion(writer.findErrorCode(bodyOffset));
     } else {
       pendingReply.setSample(sample);
     }

@@ -28,6 +28,7 @@ final class ReplyRow extends Row {
     format = query.getFormat();
     copiesToReply = format.showsStrings();
     maxValueBytes = format.hasValues() ? maxReplyValueBytes : 0;
+    omitsHashes = format == ReadFormat.GET || format == ReadFormat.MGET;
     valueOffset = 0;
   }
 

@@ -29,6 +29,9 @@ public final class ClientResources {
   /** Large values that are on their way from other nodes. */
   final MemoryBudget forwardedValueBudget = new MemoryBudget(MAX_FORWARDED_VALUE_BYTES);
 
+  /** See {@link UpdateValues}. */
+  final MemoryBudget updateValueBudget = new MemoryBudget(UpdateValues.MAX_TOTAL_BYTES);
+
   /** Runs before a connection that may be another node's is refused or closed. */
   final Runnable refusalListener;
 

@@ -77,6 +77,7 @@ public final class Connection {
             clock,
             writer,
             thread.resources.requestBudget,
+            thread.resources.updateValueBudget,
             thread.forwardedValueWindow,
             flushes::scheduleFlush,
             flushes::scheduleDeferredFlush,
@@ -252,7 +253,7 @@ public final class Connection {
       markSocketEmptied(nowNanos);
     }
     diskSlow = (paused || diskSlow) && handler.isDiskSlow();
-    if (paused || replies.hasOmittedValues()) {
+    if (paused || hasWaitingValues()) {
       // Other connections may have released the shared budgets, or a deadline may have passed.
       flushes.scheduleFlush();
     }
@@ -449,9 +450,14 @@ public final class Connection {
     thread.pollPacer.skipNextSleep();
     channel.config().setAutoRead(!paused);
     lastProgressNanos = clock.getMonotonicNanos();
-    if (paused || closingWhenIdle || replies.hasOmittedValues()) {
+    if (paused || closingWhenIdle || hasWaitingValues()) {
       flushes.scheduleFlush();
     }
+  }
+
+  /** Returns whether a reply may wait for room in the output. */
+  private boolean hasWaitingValues() {
+    return replies.hasOmittedValues() || replies.hasUpdateValueNext();
   }
 
   /** Also runs after the channel has closed, to release the memory of completed requests. */
@@ -459,6 +465,7 @@ public final class Connection {
     try {
       quantum.beginQuantum();
       while (quantum.hasRemainder()
+          && !(output.isFull() && replies.hasUpdateValueNext())
           && (replies.writeNextReply()
               || (!output.isFull() && replies.fetchNextValues(!channel.isActive())))) {
         sendFullChunks();

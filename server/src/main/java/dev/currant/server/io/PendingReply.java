@@ -14,6 +14,7 @@ public abstract class PendingReply {
   byte[] prefix = {};
 
   long chargedBytes;
+  long updateValueBytes;
   long reservedValueBytes;
   long reservedForwardedBytes;
   int reservedShardIndex;
@@ -87,6 +88,11 @@ public abstract class PendingReply {
   }
 
   protected abstract void writeReply(RespWriter writer);
+
+  /** Returns whether the complete reply has a value that an update has returned. */
+  protected boolean hasUpdateValue() {
+    return false;
+  }
 
   /** Returns true to run after all earlier untagged commands, and before all later ones. */
   protected boolean isBarrier() {

@@ -40,6 +40,8 @@ public final class ReplyQueue {
   /** Collections never shrink, so those that held more replies are replaced once they are empty. */
   private static final int MAX_RETAINED_CAPACITY = 128;
 
+  public final UpdateValues updateValues;
+
   private final Clock clock;
   private final RespWriter writer;
   private final MemoryBudget budget;
@@ -64,6 +66,7 @@ public final class ReplyQueue {
       Clock clock,
       RespWriter writer,
       MemoryBudget budget,
+      MemoryBudget updateValueBudget,
       ForwardedValueWindow forwardedWindow,
       Runnable flushRequester,
       Runnable deferredFlushRequester,
@@ -72,6 +75,7 @@ public final class ReplyQueue {
     this.clock = clock;
     this.writer = writer;
     this.budget = budget;
+    this.updateValues = new UpdateValues(updateValueBudget);
     this.valueWindow = new ValueWindow(budget, forwardedWindow, flushRequester);
     this.flushRequester = flushRequester;
     this.deferredFlushRequester = deferredFlushRequester;
@@ -206,6 +210,16 @@ public final class ReplyQueue {
     return untaggedBytes > 0 && !budget.hasRoom(0);
   }
 
+  /**
+   * Returns whether the next reply has a value of an update. Many replies can share one value, and
+   * so take far less memory until they are encoded.
+   */
+  boolean hasUpdateValueNext() {
+    PendingReply reply =
+        completedTaggedReplies.isEmpty() ? untaggedReplies.peek() : completedTaggedReplies.peek();
+    return reply != null && reply.complete && reply.hasUpdateValue();
+  }
+
   /** Writes one reply that may leave; returns false if there is none. */
   boolean writeNextReply() {
     peakReplyCount =
@@ -239,6 +253,7 @@ public final class ReplyQueue {
     chargeBytes(reply, -reply.chargedBytes);
     taggedReads.remove(reply);
     valueWindow.releaseReply(reply);
+    updateValues.releaseValues(reply);
     if (!reply.tagged && reply.isBarrier()) {
       barrierCount--;
       untaggedReplies.stream()

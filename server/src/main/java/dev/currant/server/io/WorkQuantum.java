@@ -21,11 +21,11 @@ final class WorkQuantum {
   }
 
   void beginQuantum() {
-    endBytes = writer.getTotalBulkBytes() + MAX_COPIED_BYTES;
+    endBytes = writer.getTotalWorkBytes() + MAX_COPIED_BYTES;
     endReadCount = replies.getTotalReadCount() + MAX_WAITING_READ_COUNT;
   }
 
   boolean hasRemainder() {
-    return writer.getTotalBulkBytes() < endBytes && replies.getTotalReadCount() < endReadCount;
+    return writer.getTotalWorkBytes() < endBytes && replies.getTotalReadCount() < endReadCount;
   }
 }

@@ -71,9 +71,7 @@ record HashReplies(RespWriter writer, byte[] buffer, int length) {
     HashCodec.Cursor cursor = new HashCodec.Cursor(buffer, length);
     boolean hasField = cursor.advanceField();
     for (int index : sortedIndexes) {
-      while (hasField && cursor.compareName(names.get(index)) < 0) {
-        hasField = cursor.advanceField();
-      }
+      hasField = hasField && cursor.seekField(names.get(index));
       ranges[index] =
           hasField && cursor.compareName(names.get(index)) == 0
               ? ((long) cursor.getValueOffset() << Integer.SIZE) | cursor.getValueLength()

@@ -87,6 +87,11 @@ abstract class KeyRequest extends PendingReply {
     return outcome;
   }
 
+  /** Returns the error that the reply has for {@code outcome}, which may be no failure. */
+  @Nullable ErrorCode findReplyError(Outcome outcome) {
+    return outcome.errorCode;
+  }
+
   /** Returns whether the reply shows the values that were read, not only their lengths. */
   final boolean needsValues() {
     return settings.options.maxValueBytes > 0;
@@ -133,8 +138,8 @@ abstract class KeyRequest extends PendingReply {
       if (operation.refused) {
         sample.recordRefusedKey(operation.key);
       }
-      if (operation.outcome != null && operation.outcome.isFailure()) {
-        errorCode = operation.outcome.errorCode;
+      if (errorCode == null && operation.outcome != null) {
+        errorCode = findReplyError(operation.outcome);
       }
     }
     // Every write waits for its votes, and would hide the reads.

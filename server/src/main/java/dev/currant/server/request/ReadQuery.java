@@ -80,7 +80,11 @@ public final class ReadQuery {
       long deadlineMillis,
       long originalVersion) {
     boolean exists = length != Row.NO_VALUE;
-    if (exists && !format.acceptsType(isHash)) {
+    boolean hasWrongType = exists && !format.acceptsType(isHash);
+    if ((isHash || hasWrongType) && format.hasValues()) {
+      writer.countScannedBytes(Math.max(0, length));
+    }
+    if (hasWrongType) {
       writer.writeError(ErrorCode.WRONGTYPE, UpdateReply.Status.WRONG_TYPE.formatError(0));
       return;
     }

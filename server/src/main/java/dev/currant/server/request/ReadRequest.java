@@ -175,6 +175,13 @@ public final class ReadRequest extends KeyRequest {
     return failure == null ? outcome : failure;
   }
 
+  @Override
+  @Nullable ErrorCode findReplyError(Outcome outcome) {
+    return outcome.valueLength == Row.NO_VALUE || format.acceptsType(outcome.isHash)
+        ? outcome.errorCode
+        : ErrorCode.WRONGTYPE;
+  }
+
   /** Returns the failure if {@code byteCount} does not fit the reply or the memory, else null. */
   private @Nullable Outcome chargeValue(int byteCount) {
     if (replyBytes + byteCount > MAX_REPLY_BYTES) {
@@ -205,6 +212,12 @@ public final class ReadRequest extends KeyRequest {
       if (outcome.errorCode == null) {
         hasAnswer = true;
         writeItem(writer, outcome);
+        // A hash was charged with its stored size, which is as little as a sixth of its item's.
+        if (writer.getSize() - start + encodedItems.length - offset > MAX_REPLY_BYTES) {
+          writer.truncateBytes(start);
+          writer.writeError(ErrorCode.ERR, REPLY_LIMIT_ERROR);
+          return;
+        }
       } else if (format == ReadFormat.CMGET) {
         batchAnswers = null; // The item may have failed after the gate answered it.
         writer.writeError(outcome.errorCode, outcome.errorDetail);

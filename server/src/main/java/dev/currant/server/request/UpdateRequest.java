@@ -1,13 +1,16 @@
 package dev.currant.server.request;
 
+import dev.currant.core.sequencer.UpdateCoordinator;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.io.UpdateValues;
 import dev.currant.server.resp.RespWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A command that updates one key atomically. */
 public final class UpdateRequest extends KeyRequest {
@@ -23,6 +26,7 @@ public final class UpdateRequest extends KeyRequest {
 
   private final UpdateFormat format;
   private final Envelope envelope;
+  private final UpdateValues values;
 
   public UpdateRequest(
       ReplyQueue queue,
@@ -34,6 +38,7 @@ public final class UpdateRequest extends KeyRequest {
     super(queue, dispatcher, order, settings);
     this.format = format;
     this.envelope = envelope;
+    this.values = queue.updateValues;
   }
 
   /** Only {@link Envelope#GROUP} may have more than one update. */
@@ -51,6 +56,49 @@ public final class UpdateRequest extends KeyRequest {
 
   @Override
   boolean needsOrder() {
+    return false;
+  }
+
+  /** Thread-safe. */
+  boolean hasRoomForValue() {
+    return values.hasRoomForUpdate();
+  }
+
+  /** {@code outcome} is that of the whole group, whose consecutive replies may share a value. */
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  Outcome admitOutcome(Outcome outcome, int preallocatedBytes) {
+    long valueBytes = 0;
+    byte[] previousValue = null;
+    for (UpdateReply reply : outcome.updateReplies) {
+      byte[] value = reply.value();
+      if (value != null && value != previousValue) {
+        valueBytes += value.length;
+        previousValue = value;
+      }
+    }
+    return valueBytes == 0 || values.tryHoldValues(this, valueBytes)
+        ? outcome
+        : Outcome.createFailure(
+            ErrorCode.UNKNOWN,
+            UpdateCoordinator.UNREAD_VALUES_MESSAGE + "; the update may have applied");
+  }
+
+  /** The node that has forwarded a group counts the errors of its updates. */
+  @Override
+  @Nullable ErrorCode findReplyError(Outcome outcome) {
+    return outcome.isFailure() || envelope == Envelope.GROUP
+        ? outcome.errorCode
+        : outcome.updateReplies.getFirst().status().getErrorCode();
+  }
+
+  @Override
+  protected boolean hasUpdateValue() {
+    for (UpdateReply reply : operations.getFirst().getOutcome().updateReplies) {
+      if (reply.value() != null) {
+        return true;
+      }
+    }
     return false;
   }
 

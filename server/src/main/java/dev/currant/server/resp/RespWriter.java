@@ -4,6 +4,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.resp.RespEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,36 @@ public final class RespWriter extends RespEncoder {
   private static final byte[] RESP3_NULL = encodeText("_\r\n");
 
   private boolean resp3;
+  private long totalScannedBytes;
 
   public RespWriter() {}
 
   /** {@link #clearBytes} keeps a buffer of up to {@code retainedBytes}. */
   public RespWriter(int retainedBytes) {
     super(retainedBytes);
+  }
+
+  /** Counts a row that was copied or searched for a reply, which need not show any of it. */
+  public void countScannedBytes(int byteCount) {
+    totalScannedBytes += byteCount;
+  }
+
+  /** Returns the bytes that all replies so far have copied or searched. */
+  public long getTotalWorkBytes() {
+    return getTotalBulkBytes() + totalScannedBytes;
+  }
+
+  /** Returns the code of the error that starts at {@code offset}, or null for any other reply. */
+  public @Nullable ErrorCode findErrorCode(int offset) {
+    if (offset == getSize() || getBuffer()[offset] != '-') {
+      return null;
+    }
+    String line =
+        new String(getBuffer(), offset + 1, getSize() - offset - 1, StandardCharsets.US_ASCII);
+    return Arrays.stream(ErrorCode.values())
+        .filter(code -> line.startsWith(code.name() + " "))
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean isResp3() {

@@ -22,6 +22,7 @@ class ReplyQueueTest {
           CLOCK,
           new RespWriter(),
           new MemoryBudget(64 << 20),
+          new MemoryBudget(UpdateValues.MAX_TOTAL_BYTES),
           forwardedWindow,
           () -> flushRequests.add("immediate"),
           () -> flushRequests.add("deferred"),

@@ -160,17 +160,17 @@ final class CacheRecords {
     } else {
       valueStart += copyAttributes(valueStart, row);
     }
-    if (valueLength == Row.NO_VALUE || valueLength > row.maxValueBytes) {
-      row.valueLength = valueLength;
-    } else if (CachedValue.isCompressed(descriptor)) {
+    row.valueLength = valueLength;
+    if (valueLength != Row.NO_VALUE && !row.isValueOmitted()) {
       byte[] target = row.reserveValue(valueLength);
-      tables
-          .getTable(CachedValue.getTableId(descriptor))
-          .decodeValue(PROCESS_MEMORY, valueStart, target, row.getValueOffset(), valueLength);
-    } else {
-      byte[] target = row.reserveValue(valueLength);
-      MemorySegment.copy(
-          PROCESS_MEMORY, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
+      if (CachedValue.isCompressed(descriptor)) {
+        tables
+            .getTable(CachedValue.getTableId(descriptor))
+            .decodeValue(PROCESS_MEMORY, valueStart, target, row.getValueOffset(), valueLength);
+      } else {
+        MemorySegment.copy(
+            PROCESS_MEMORY, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
+      }
     }
     VarHandle.acquireFence();
     int stamp = (int) stampAndMark;
