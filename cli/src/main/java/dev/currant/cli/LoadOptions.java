@@ -86,6 +86,15 @@ final class LoadOptions {
     }
   }
 
+  Importer.Options createOptions(WriteMode mode, ProgressDisplay display) {
+    if (maxRowsPerSecond < 0) {
+      throw new IllegalArgumentException(
+          "--rate is " + maxRowsPerSecond + "; it must not be negative");
+    }
+    return new Importer.Options(
+        mode, purgedKeyPolicy, maxRowsPerSecond, trustsRemovedShards, createKeyPrinter(display));
+  }
+
   Importer.Summary loadRows(
       CurrantClient client,
       WriteMode mode,
@@ -93,18 +102,8 @@ final class LoadOptions {
       RowReader reader,
       ProgressDisplay display)
       throws IOException, InterruptedException {
-    if (maxRowsPerSecond < 0) {
-      throw new IllegalArgumentException(
-          "--rate is " + maxRowsPerSecond + "; it must not be negative");
-    }
+    Importer.Options options = createOptions(mode, display);
     printJobState(job, display);
-    Importer.Options options =
-        new Importer.Options(
-            mode,
-            purgedKeyPolicy,
-            maxRowsPerSecond,
-            trustsRemovedShards,
-            createKeyPrinter(display));
     try {
       return new Importer(client, TransferRuntime.SYSTEM, job, options).importRows(reader);
     } catch (IOException exception) {

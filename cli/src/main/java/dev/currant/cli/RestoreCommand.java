@@ -6,6 +6,8 @@ import dev.currant.transfer.Backups;
 import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.JobInput;
 import dev.currant.transfer.ProgressDisplay;
+import dev.currant.transfer.ShardRestore;
+import dev.currant.transfer.TransferRuntime;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.BackupReader;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,6 +43,13 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Writes nothing; only compares every key of the cluster with the backup.")
   private boolean compareOnly;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description =
+          "Loads only the rows of this erased shard, into a cluster that is in use. No row replaces what a client has written since.")
+  private @Nullable Integer shardIndex;
+
   @Mixin private LoadOptions load = new LoadOptions();
 
   @Override
@@ -48,9 +58,15 @@ final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           file + " must be a regular file: it is read more than once");
     }
+    if (shardIndex != null && compareOnly) {
+      throw new IllegalArgumentException("--shard excludes --compare-only");
+    }
     ProgressDisplay display = ConnectionOptions.createDisplay(command);
     try (CurrantClient client = connection.connectClient()) {
       Backups.checkFile(file, display);
+      if (shardIndex != null) {
+        return restoreShard(client, shardIndex, display);
+      }
       long rowCount =
           compareOnly
               ? Backups.compareCluster(client, file, display)
@@ -68,12 +84,46 @@ final class RestoreCommand implements Callable<Integer> {
     return JobInput.describeInput(backup, JobKeys.createKey(INTERPRETATION), INTERPRETATION);
   }
 
+  private int restoreShard(CurrantClient client, int index, ProgressDisplay display)
+      throws IOException, InterruptedException {
+    ShardRestore restore =
+        new ShardRestore(
+            client, TransferRuntime.SYSTEM, index, load.createOptions(WriteMode.FILL, display));
+    ShardRestore.Summary summary;
+    try {
+      try (InputStream input = display.openFileAtStart("restoring", file)) {
+        restore.backfillRows(new BackupReader(input));
+      }
+      try (InputStream input = display.openFileAtStart("comparing", file)) {
+        summary = restore.fillRows(new BackupReader(input));
+      }
+    } catch (IOException exception) {
+      throw load.addResumeAdvice(exception);
+    }
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            "%s has %d rows of shard %d: %d match their keys, %d keys keep a client's change, %d were left out by --purged-keys=skip, and %d are listed above for repair%n",
+            file,
+            summary.rowCount(),
+            index,
+            summary.rowCount()
+                - summary.supersededRowCount()
+                - summary.skippedRowCount()
+                - summary.undecidedRowCount(),
+            summary.supersededRowCount(),
+            summary.skippedRowCount(),
+            summary.undecidedRowCount());
+    return summary.undecidedRowCount() > 0 ? LoadOptions.UNDECIDED_ROWS_EXIT_CODE : ExitCode.OK;
+  }
+
   private long restoreRows(CurrantClient client, ProgressDisplay display)
       throws IOException, InterruptedException {
     ImportJob job = load.openJob(client, connection.getUserName(), describeInput(file));
     if (!job.isResumed() && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
-          "the cluster already holds keys; restore needs an empty one, and wrote nothing");
+          "the cluster already holds keys; restore needs an empty one, and wrote nothing. To reload one erased shard, pass --shard");
     }
     try (InputStream input = display.openFileAtStart("restoring", file)) {
       load.loadRows(client, WriteMode.REPLACE, job, new BackupReader(input), display);

@@ -47,6 +47,32 @@ class ClusterInitEndToEndTest {
     assertThat(getField("a1", "generation")).isNotIn(generations);
   }
 
+  /** Bug 1509. The hash tag "b" is in shard 0, and "a" is in shard 1. */
+  @Test
+  void restoreReloadsOnlyTheErasedShard() throws IOException {
+    for (String key : List.of("{b}intact", "{a}lost", "{a}written", "{a}renewed", "{a}counted")) {
+      cluster.requireReply("a", "SET " + key + " 50");
+    }
+    Path file = directory.resolve("shop.backup");
+    String address = "--address=" + cluster.getAddress("a");
+    CommandResult.runCommand("backup", file, address).assertSuccess();
+    cluster.requireReply("a", "SET {b}intact 0");
+    eraseNodes("a1");
+    runInit("--shard=1", "--force").assertSuccess();
+    for (String request : List.of("SET {a}written 7", "EXPIRE {a}renewed 99", "DECR {a}counted")) {
+      assertThat(cluster.sendRequest("a", "a1", request)).doesNotStartWith("-");
+    }
+
+    CommandResult result = CommandResult.runCommand("restore", file, address, "--shard=1");
+
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.errorOutput()).contains("{a}counted").doesNotContain("written", "renewed");
+    assertThat(cluster.requireReply("a", "GET {b}intact")).isEqualTo("0");
+    assertThat(cluster.sendRequest("a", "a1", "GET {a}lost")).isEqualTo("50");
+    assertThat(cluster.sendRequest("a", "a1", "GET {a}renewed")).isEqualTo("50");
+    assertThat(cluster.sendRequest("a", "a1", "GET {a}written")).isEqualTo("7");
+  }
+
   @Test
   void repeatedCommandFinishesAnInterruptedOneButRecreatesNoErasedCluster() throws IOException {
     eraseNodes("a0", "a1");

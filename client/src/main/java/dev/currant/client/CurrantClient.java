@@ -94,6 +94,11 @@ public interface CurrantClient extends Commands, AutoCloseable {
         getClass() + " does not implement fetchShardGenerations");
   }
 
+  /** Returns the shard that owns {@code slot}, by this client's slot map. */
+  default int getShardIndex(int slot) {
+    throw new UnsupportedOperationException(getClass() + " does not implement getShardIndex");
+  }
+
   String getClusterId();
 
   /** Returns the region that this client reads from. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param versionBounds by the first slot of each range, its clock before the segment's first send
  * @param batchBoundaries from the last one at or before the segment's start to the last one read
  * @param generations of the shards that owned slots at the segment's start
+ * @param formerGenerations of the shards that owned slots earlier in the job. Null only in JSON of
+ *     release 0.3.0.
  * @param mayHaveAttemptsInFlight whether writes of this job, or of one that it replaced, may still
  *     arrive at a node
  * @param undecidedRowCount the confirmed rows that were reported as possibly never applied
@@ -28,6 +30,7 @@ record Checkpoint(
     NavigableMap<Integer, Long> versionBounds,
     List<BatchBoundary> batchBoundaries,
     List<String> generations,
+    @Nullable List<String> formerGenerations,
     boolean mayHaveAttemptsInFlight,
     long undecidedRowCount,
     @Nullable NavigableMap<Integer, Long> startBounds) {
@@ -39,6 +42,7 @@ record Checkpoint(
         0,
         0,
         new TreeMap<>(),
+        List.of(),
         List.of(),
         List.of(),
         mayHaveAttemptsInFlight,

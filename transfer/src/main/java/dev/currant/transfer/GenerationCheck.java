@@ -2,6 +2,8 @@ package dev.currant.transfer;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -12,19 +14,48 @@ final class GenerationCheck {
   /** A reply to {@code GENERATION} whose second field, the number of losses, is 0. */
   private static final Pattern FIRST_GENERATION = Pattern.compile("[^-]+-0-[^-]+");
 
-  private GenerationCheck() {}
+  private List<String> currentGenerations;
+
+  /** Of the shards that have given up all their slots during the job. They can get slots again. */
+  private final Set<String> formerGenerations;
+
+  GenerationCheck(List<String> currentGenerations, List<String> formerGenerations) {
+    this.currentGenerations = currentGenerations;
+    this.formerGenerations = new TreeSet<>(formerGenerations);
+  }
+
+  List<String> getCurrentGenerations() {
+    return currentGenerations;
+  }
+
+  List<String> listFormerGenerations() {
+    return List.copyOf(formerGenerations);
+  }
 
   /**
-   * Throws {@link IllegalStateException} if a shard may have lost writes between the two lists.
+   * Takes the next list within a run. A shard that was removed since the last one was intact at
+   * most one segment ago.
+   *
+   * @throws IllegalStateException if a shard may have lost writes
+   */
+  void advanceWithinRun(List<String> generations) {
+    advanceTo(generations, /* trustsRemovedShards= */ listUnknown(generations).isEmpty());
+  }
+
+  /**
+   * Takes the next list.
    *
    * @param trustsRemovedShards whether a shard that a reshard has removed counts as intact
+   * @throws IllegalStateException if a shard may have lost writes
    */
-  static void requireNoLoss(
-      List<String> earlierGenerations, List<String> generations, boolean trustsRemovedShards) {
-    List<String> ended = subtractGenerations(earlierGenerations, generations);
-    List<String> started = subtractGenerations(generations, earlierGenerations);
+  void advanceTo(List<String> generations, boolean trustsRemovedShards) {
+    List<String> ended = subtractGenerations(currentGenerations, generations);
+    List<String> started = listUnknown(generations);
+    // An erased shard counts a loss. Only a cluster that was created anew has none, nor an old
+    // shard.
     boolean areShardsAdded =
-        ended.isEmpty() && started.stream().allMatch(FIRST_GENERATION.asMatchPredicate());
+        ended.size() < currentGenerations.size()
+            && started.stream().allMatch(FIRST_GENERATION.asMatchPredicate());
     if (!started.isEmpty() && !areShardsAdded) {
       throw new IllegalStateException(
           "a shard was erased or recovered by force during this job (its generation is now %s), so rows that were confirmed may be lost. Pass %s"
@@ -32,9 +63,17 @@ final class GenerationCheck {
     }
     if (!ended.isEmpty() && !trustsRemovedShards) {
       throw new IllegalStateException(
-          "a reshard has removed %d of the shards since the interrupted run. If none of them was erased or recovered by force in that time, pass --trust-removed-shards to resume. Otherwise pass %s"
+          "a reshard has removed %d of the shards since this job last checked them. If none of them was erased or recovered by force in that time, pass --trust-removed-shards to resume. Otherwise pass %s"
               .formatted(ended.size(), ImportJob.RESTART_REMEDY));
     }
+    formerGenerations.addAll(ended);
+    currentGenerations = generations;
+  }
+
+  private List<String> listUnknown(List<String> generations) {
+    List<String> started = subtractGenerations(generations, currentGenerations);
+    started.removeAll(formerGenerations);
+    return started;
   }
 
   private static List<String> subtractGenerations(List<String> minuend, List<String> subtrahend) {

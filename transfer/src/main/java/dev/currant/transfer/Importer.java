@@ -32,7 +32,6 @@ public final class Importer {
   private static final long MAX_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /**
    * The outcome of a complete run.
@@ -74,7 +73,7 @@ public final class Importer {
   private final ImportJob job;
   private final CheckpointWriter checkpointWriter;
   private final boolean trustsRemovedShards;
-  private final long rowIntervalNanos;
+  private final RateLimiter rateLimiter;
   private final int batchRowCount;
 
   /** Equal hashes of different keys only end a segment early, at the same row in every run. */
@@ -88,7 +87,7 @@ public final class Importer {
   /** The last key of {@code batchBoundaries}, which is too slow to look up for every row. */
   private volatile long filteredRowCount;
 
-  private List<String> generations = List.of();
+  private GenerationCheck generationCheck = new GenerationCheck(List.of(), List.of());
   private NavigableMap<Integer, Long> startBounds = new TreeMap<>();
   private long segmentStartIndex;
   private long segmentEndNanos;
@@ -98,7 +97,6 @@ public final class Importer {
   private long requestedRowCount;
 
   private long checkpointNanos;
-  private long nextSendNanos;
 
   public Importer(CurrantClient client, TransferRuntime runtime, ImportJob job, Options options) {
     this(client, runtime, job, options, BATCH_ROW_COUNT);
@@ -124,12 +122,8 @@ public final class Importer {
     this.checkpointWriter = new CheckpointWriter(job, runtime);
     this.trustsRemovedShards = options.trustsRemovedShards();
     this.batchRowCount = batchRowCount;
-    this.rowIntervalNanos =
-        options.maxRowsPerSecond() == 0
-            ? 0
-            : TimeUnit.SECONDS.toNanos(1) / options.maxRowsPerSecond();
+    this.rateLimiter = new RateLimiter(runtime, options.maxRowsPerSecond());
     this.segmentEndNanos = runtime.getMonotonicNanos();
-    this.nextSendNanos = segmentEndNanos;
   }
 
   /**
@@ -187,11 +181,13 @@ public final class Importer {
   }
 
   private void recordJob() throws IOException, InterruptedException {
-    generations = cluster.fetchShardGenerations();
-    if (job.isResumed()) {
-      GenerationCheck.requireNoLoss(
-          job.getStartCheckpoint().generations(), generations, trustsRemovedShards);
-    }
+    List<String> generations = cluster.fetchShardGenerations();
+    Checkpoint checkpoint = job.getStartCheckpoint();
+    generationCheck =
+        new GenerationCheck(
+            job.isResumed() ? checkpoint.generations() : generations,
+            Objects.requireNonNullElse(checkpoint.formerGenerations(), List.of()));
+    generationCheck.advanceTo(generations, trustsRemovedShards);
     job.beginRun();
   }
 
@@ -221,7 +217,7 @@ public final class Importer {
         && rowCount < checkpoint.reservedRowCount()
         && (rowCount < segmentStartIndex || tryAddToSegment(row))) {
       if (rowCount >= checkpoint.confirmedRowCount()) {
-        awaitSendTime();
+        rateLimiter.awaitSendTime();
         sender.resendRow(row);
       }
       rowCount++;
@@ -231,7 +227,7 @@ public final class Importer {
   }
 
   private void sendRow(Row row) throws IOException, InterruptedException {
-    long nowNanos = awaitSendTime();
+    long nowNanos = rateLimiter.awaitSendTime();
     if (nowNanos - segmentEndNanos >= 0 || !tryAddToSegment(row)) {
       startSegment(row);
     }
@@ -272,11 +268,8 @@ public final class Importer {
     checkpointWriter.writeCheckpoint(createCheckpoint(rowCount, rowCount));
   }
 
-  /** A shard that was removed since the last check was intact at most one segment ago. */
   private void checkGenerations() throws IOException, InterruptedException {
-    List<String> currentGenerations = cluster.fetchShardGenerations();
-    GenerationCheck.requireNoLoss(generations, currentGenerations, /* trustsRemovedShards= */ true);
-    generations = currentGenerations;
+    generationCheck.advanceWithinRun(cluster.fetchShardGenerations());
   }
 
   /** Records that no row of the segment was written, so that a rerun need not read their keys. */
@@ -297,17 +290,10 @@ public final class Importer {
         reservedRowCount,
         sender.getVersionBounds(),
         List.copyOf(batchBoundaries.values()),
-        generations,
+        generationCheck.getCurrentGenerations(),
+        generationCheck.listFormerGenerations(),
         confirmedRowCount < reservedRowCount,
         countUndecidedRows(),
         startBounds);
-  }
-
-  /** Applies the rate limit to one row, and returns the time before the wait. */
-  private long awaitSendTime() throws InterruptedException {
-    long nowNanos = runtime.getMonotonicNanos();
-    nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS) + rowIntervalNanos;
-    runtime.sleepNanos(nextSendNanos - nowNanos);
-    return nowNanos;
   }
 }

@@ -185,6 +185,9 @@ final class RowSender {
    */
   private boolean requiresWrite(Row row, KeyState current, long bound)
       throws IOException, InterruptedException {
+    if (mode == WriteMode.FILL) {
+      return requiresFill(row, current);
+    }
     // An expiry is no write. But a backfill's version is too low to replace its result.
     long version =
         mode == WriteMode.BACKFILL ? current.version() : current.metadata().writeVersion();
@@ -201,6 +204,21 @@ final class RowSender {
     }
     if (mode == WriteMode.DELETE ? current.hasValue() : !current.equalsRow()) {
       settleChangedRow(row, current.metadata(), bound);
+    }
+    return false;
+  }
+
+  private boolean requiresFill(Row row, KeyState current) {
+    KeyMetadata metadata = current.metadata();
+    if (current.equalsRow()) {
+      return false;
+    } else if (!Versions.isWritten(metadata.writeVersion())) {
+      return metadata.writeVersion() == Versions.NEVER_WRITTEN || requiresWriteAfterPurge(row);
+    } else if (Versions.isWritten(metadata.blindWriteVersion())) {
+      supersededRowCount++;
+    } else {
+      reportUndecidedRow(
+          row, "differs from its row, and may have got an atomic update while it was missing");
     }
     return false;
   }
@@ -233,7 +251,7 @@ final class RowSender {
   }
 
   private boolean requiresWriteAfterPurge(Row row) {
-    if (mode != WriteMode.REPLACE) {
+    if (mode == WriteMode.DELETE || mode == WriteMode.BACKFILL) {
       // A delete has nothing left to do, and the shard refuses a backfill with its own error.
       return mode == WriteMode.BACKFILL;
     }
@@ -264,7 +282,7 @@ final class RowSender {
     }
     writer.setMaxReplacedVersion(maxReplacedVersion);
     switch (mode) {
-      case REPLACE -> writer.writeRow(row.key(), row.value(), row.attributes());
+      case REPLACE, FILL -> writer.writeRow(row.key(), row.value(), row.attributes());
       case BACKFILL -> writer.backfillRow(row.key(), row.value(), row.attributes());
       case DELETE -> writer.deleteRow(row.key());
     }

@@ -6,6 +6,8 @@ public enum WriteMode {
   REPLACE,
   /** Writes it with a version below that of every other write and delete. */
   BACKFILL,
+  /** Writes it only if no client has written its key. Only {@link ShardRestore} uses this. */
+  FILL,
   /** Deletes its key. */
   DELETE
 }

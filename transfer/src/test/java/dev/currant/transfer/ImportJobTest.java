@@ -246,9 +246,30 @@ class ImportJobTest extends ImportFixture {
 
   @Test
   void stopsIfAnAddedShardHasLostWrites() {
-    assertThatThrownBy(
-            () -> GenerationCheck.requireNoLoss(List.of("1-0-0"), List.of("1-0-0", "2-1-0"), true))
+    GenerationCheck check = new GenerationCheck(List.of("1-0-0"), List.of());
+    assertThatThrownBy(() -> check.advanceTo(List.of("1-0-0", "2-1-0"), true))
         .hasMessageContaining("2-1-0");
+  }
+
+  /** Bug 1581. */
+  @Test
+  void acceptsAShrinkAndAGrowthOnlyWithTheOption() {
+    GenerationCheck check = new GenerationCheck(List.of("1-0-0", "2-0-0"), List.of());
+    List<String> generations = List.of("1-0-0", "3-0-0");
+    assertThatThrownBy(() -> check.advanceWithinRun(generations))
+        .hasMessageContaining("--trust-removed-shards");
+    check.advanceTo(generations, /* trustsRemovedShards= */ true);
+    assertThat(check.getCurrentGenerations()).isEqualTo(generations);
+  }
+
+  @Test
+  void acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince() {
+    GenerationCheck check = new GenerationCheck(List.of("1-1-5", "2-0-0"), List.of());
+    check.advanceWithinRun(List.of("2-0-0"));
+    assertThatThrownBy(() -> check.advanceWithinRun(List.of("1-2-9", "2-0-0")))
+        .hasMessageContaining("erased");
+    check.advanceWithinRun(List.of("1-1-5", "2-0-0"));
+    assertThat(check.getCurrentGenerations()).hasSize(2);
   }
 
   @Test

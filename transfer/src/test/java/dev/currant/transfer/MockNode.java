@@ -287,6 +287,9 @@ final class MockNode implements AutoCloseable {
 
   private String executeWrite(String key, String value, List<String> command) {
     boolean isBackfill = command.contains("BACKFILL");
+    if (isBackfill && purgeBound != 0) {
+      return "-ERR " + ErrorDetails.BACKFILL_AFTER_PURGE + "\r\n";
+    }
     Outcome outcome = outcomes.apply(value);
     int conditionIndex = command.indexOf("MAXVERSION");
     if (conditionIndex >= 0

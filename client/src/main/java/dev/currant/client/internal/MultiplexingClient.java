@@ -216,6 +216,11 @@ public final class MultiplexingClient implements CurrantClient {
   }
 
   @Override
+  public int getShardIndex(int slot) {
+    return dispatcherTable.getRoutes().getShardIndex(slot);
+  }
+
+  @Override
   public String getClusterId() {
     return context.topology.clusterId;
   }

@@ -11,11 +11,12 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules that CSV and JSON Lines share. A row's {@code encoding} is the optional word {@code
- * base64} and the text of its {@link KeyAttributes}. Only with that word, a key or value that
- * starts with {@code base64:} stands for the decoded bytes.
+ * base64} and the text of its {@link KeyAttributes}. Only with that word, a key, value or hash
+ * field that starts with {@code base64:} stands for the decoded bytes.
  */
 public final class Cells {
   static final String KEY_FIELD = "key";
@@ -76,8 +77,9 @@ public final class Cells {
     return (BASE64_PREFIX + Base64.getEncoder().encodeToString(bytes)).getBytes(US_ASCII);
   }
 
-  /** Applies {@code encoding} and the size limits. */
-  static Row createRow(byte[] keyCell, byte[] valueCell, String encoding, boolean keysOnly)
+  /** Applies {@code encoding} and the size limits. A null {@code hashParser} reads only the key. */
+  static Row createRow(
+      byte[] keyCell, byte[] valueCell, String encoding, @Nullable UnmarkedHashParser hashParser)
       throws BadRowException {
     if (keyCell.length == 0) {
       throw new BadRowException("the key is empty");
@@ -95,16 +97,17 @@ public final class Cells {
               .formatted(quoteText(encoding), exception.getMessage()));
     }
     byte[] key = decodeCell(KEY_FIELD, keyCell, encoded, Limits.MAX_KEY_BYTES);
-    if (keysOnly) {
+    if (hashParser == null) {
       return new Row(key, EMPTY_VALUE);
     }
     if (attributes.isDeleted()) {
       throw new BadRowException("the row is a delete");
     }
-    byte[] value =
-        attributes.isHash()
-            ? HashText.parseHash(decodeCell(VALUE_FIELD, valueCell, encoded, MAX_RECORD_BYTES))
-            : valueCell;
+    byte[] value = valueCell;
+    if (attributes.isHash()) {
+      byte[] text = decodeCell(VALUE_FIELD, valueCell, encoded, MAX_RECORD_BYTES);
+      value = encoded ? HashText.parseHash(text, /* encoded= */ true) : hashParser.parseHash(text);
+    }
     return new Row(
         key,
         decodeCell(VALUE_FIELD, value, encoded && !attributes.isHash(), Limits.MAX_VALUE_BYTES),

@@ -29,6 +29,9 @@ final class CsvRowReader implements RowReader {
   private final boolean hasKeyColumn;
   private final boolean isQuotingDetected;
 
+  /** An export ends its lines with CRLF. It can be interrupted within a row's attributes. */
+  private final boolean hasExportLineEnding;
+
   /** -1 if the value is a JSON object of the other columns. */
   private final int valueIndex;
 
@@ -38,6 +41,7 @@ final class CsvRowReader implements RowReader {
   private final int deletedIndex;
 
   private final HeaderMatcher headerMatcher;
+  private final UnmarkedHashParser hashParser;
   private final int requiredCellCount;
   private final int firstNamedIndex;
   private final ByteArrayOutputStream jsonBytes = new ByteArrayOutputStream();
@@ -52,6 +56,8 @@ final class CsvRowReader implements RowReader {
     CsvHeader foundHeader = CsvHeader.findHeader(input, options, listener);
     header = Objects.requireNonNullElse(foundHeader, new CsvHeader(1, ',', List.of()));
     record = new CsvCells(options.trimsCells());
+    hasExportLineEnding =
+        new String(CsvHeader.peekSample(input), UTF_8).startsWith(CsvRowWriter.HEADER_LINE);
     Quoting quoting = options.quoting();
     isQuotingDetected = quoting == null;
     if (quoting == null) {
@@ -73,6 +79,9 @@ final class CsvRowReader implements RowReader {
     hasKeyColumn = options.keyColumn() != null;
     deletedIndex = options.checksDeletedField() ? header.findColumn(Cells.DELETED_FIELD) : -1;
     headerMatcher = new HeaderMatcher(header, options);
+    hashParser =
+        new UnmarkedHashParser(
+            header::isExportHeader, message -> listener.reportWarning(getLineNumber(), message));
     int lastRequiredIndex = -1;
     for (int index = 0; index < header.names().size(); index++) {
       String name = header.names().get(index);
@@ -226,7 +235,9 @@ final class CsvRowReader implements RowReader {
     if (record.isUnterminated()
         && header.isExportHeader()
         && (header.isExportRow(record)
-            ? encoding.length() > 0 && !encoding.strip().equalsIgnoreCase(Cells.BASE64_ENCODING)
+            ? hasExportLineEnding
+                && encoding.length() > 0
+                && !encoding.strip().equalsIgnoreCase(Cells.BASE64_ENCODING)
             : Cells.BASE64_ENCODING.startsWith(encoding))) {
       throw new BadRowException(
           "the input ends before the row's encoding, as after an interrupted export; if the row is complete, add a line ending");
@@ -238,7 +249,7 @@ final class CsvRowReader implements RowReader {
         hasKeyColumn
             ? Cells.formatEncoding(Cells.isBase64Encoding(encoding), KeyAttributes.NONE)
             : encoding,
-        keysOnly);
+        keysOnly ? null : hashParser);
   }
 
   private byte[] createValue() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowWriter implements RowWriter, ChangeWriter {
   static final List<String> ROW_COLUMNS =
       List.of(Cells.KEY_FIELD, Cells.VALUE_FIELD, Cells.ENCODING_FIELD);
+  static final String HEADER_LINE = String.join(",", ROW_COLUMNS) + "\r\n";
   static final List<String> CHANGE_COLUMNS =
       List.of(
           Cells.KEY_FIELD,
@@ -66,7 +67,12 @@ final class CsvRowWriter implements RowWriter, ChangeWriter {
         .writeRecord()
         .writeField(new String(plainKey ? key : Cells.encodeBase64(key), ISO_8859_1))
         .writeField(new String(plainValue ? value : Cells.encodeBase64(value), ISO_8859_1))
-        .writeField(Cells.formatEncoding(!plainKey || !plainValue, attributes));
+        .writeField(
+            Cells.formatEncoding(
+                !plainKey
+                    || !plainValue
+                    || (attributes.isHash() && HashText.usesBase64(storedValue)),
+                attributes));
   }
 
   @Override

@@ -16,11 +16,12 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * A hash in a text file: a JSON object of strings. A name or value that starts with {@code base64:}
- * stands for the decoded bytes.
+ * A hash in a text file: a JSON object of strings. If its row's encoding has the word {@code
+ * base64}, a name or value that starts with {@code base64:} stands for the decoded bytes.
  */
 final class HashText {
-  private static final JsonFactory FACTORY =
+  /** A hash's field names can be long and many, and are chosen by clients. */
+  static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .streamReadConstraints(
@@ -28,6 +29,13 @@ final class HashText {
           .build();
 
   private HashText() {}
+
+  /** Returns whether {@link #formatHash} encodes a name or value. */
+  static boolean usesBase64(byte[] storedValue) {
+    return !HashCodec.decodeFields(storedValue).entrySet().stream()
+        .allMatch(
+            field -> Cells.isPlainText(field.getKey()) && Cells.isPlainText(field.getValue()));
+  }
 
   static byte[] formatHash(byte[] storedValue) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -43,7 +51,7 @@ final class HashText {
   }
 
   /** Returns the stored form. A number or a boolean is stored as it is spelled. */
-  static byte[] parseHash(byte[] text) throws BadRowException {
+  static byte[] parseHash(byte[] text, boolean encoded) throws BadRowException {
     SortedMap<byte[], byte[]> fields = HashCodec.createFieldMap();
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), new String(text, UTF_8))) {
@@ -56,7 +64,8 @@ final class HashText {
               "the hash field "
                   + Cells.quoteText(name)
                   + " must be a string, a number or a boolean");
-        } else if (fields.put(parseBytes(name), parseBytes(parser.getString())) != null) {
+        } else if (fields.put(parseBytes(name, encoded), parseBytes(parser.getString(), encoded))
+            != null) {
           throw new BadRowException("the hash field " + Cells.quoteText(name) + " occurs twice");
         }
       }
@@ -75,11 +84,11 @@ final class HashText {
     return new String(Cells.isPlainText(bytes) ? bytes : Cells.encodeBase64(bytes), UTF_8);
   }
 
-  private static byte[] parseBytes(String text) throws BadRowException {
+  private static byte[] parseBytes(String text, boolean encoded) throws BadRowException {
     byte[] bytes = text.getBytes(UTF_8);
     if (!new String(bytes, UTF_8).equals(text)) {
       throw new BadRowException("the hash has an unpaired surrogate");
     }
-    return Cells.decodeCell("hash field", bytes, /* encoded= */ true, Limits.MAX_VALUE_BYTES);
+    return Cells.decodeCell("hash field", bytes, encoded, Limits.MAX_VALUE_BYTES);
   }
 }

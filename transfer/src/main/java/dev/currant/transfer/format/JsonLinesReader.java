@@ -7,15 +7,19 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** Reads one JSON object per line. Each line has its own parser, so an error ends only that row. */
 final class JsonLinesReader implements RowReader {
-  private final JsonFactory factory = new JsonFactory();
+  private static final Pattern EXPORTED_HASH_LINE =
+      Pattern.compile(
+          "\ufeff?\\{\"key\":\".*?\",\"value\":\\{\".*\"},\"encoding\":\"hash[^\"]*\"}\\s*",
+          Pattern.DOTALL);
+
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final LineReader lines;
   private final JsonRowParser rowParser;
@@ -24,7 +28,7 @@ final class JsonLinesReader implements RowReader {
 
   JsonLinesReader(InputStream input, ReadOptions options, InputListener listener) {
     this.lines = new LineReader(input);
-    this.rowParser = new JsonRowParser(options, listener);
+    this.rowParser = new JsonRowParser(options, listener, this::hasExportLayout);
     this.listener = listener;
   }
 
@@ -48,6 +52,11 @@ final class JsonLinesReader implements RowReader {
     return null;
   }
 
+  private boolean hasExportLayout() {
+    String line = new String(lines.buffer, lines.lineStart, lines.lineEnd - lines.lineStart, UTF_8);
+    return EXPORTED_HASH_LINE.matcher(line).matches();
+  }
+
   /** Returns null for a blank line. */
   private @Nullable Row parseLine() throws BadRowException {
     int length = lines.lineEnd - lines.lineStart;
@@ -67,7 +76,7 @@ final class JsonLinesReader implements RowReader {
     // Each of several joined files may start with a byte-order mark.
     int start = line.position() > 0 && characters[0] == '\ufeff' ? 1 : 0;
     try (JsonParser parser =
-        factory.createParser(
+        HashText.FACTORY.createParser(
             ObjectReadContext.empty(), characters, start, line.position() - start)) {
       if (parser.nextToken() == null) {
         return null;

@@ -38,7 +38,9 @@ final class JsonLinesWriter implements RowWriter, ChangeWriter {
       byte[] key, byte @Nullable [] value, long version, KeyAttributes attributes)
       throws IOException {
     boolean plainKey = key.length > 0 && Cells.isPlainText(key);
-    boolean plainValue = value == null || attributes.isHash() || Cells.isPlainText(value);
+    boolean plainValue =
+        value == null
+            || (attributes.isHash() ? !HashText.usesBase64(value) : Cells.isPlainText(value));
     try {
       generator.writeStartObject();
       writeField(Cells.KEY_FIELD, plainKey ? key : Cells.encodeBase64(key));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -22,13 +23,23 @@ final class JsonRowParser {
   private final Set<String> reportedFieldNames = new HashSet<>();
   private final ByteArrayOutputStream jsonBytes = new ByteArrayOutputStream();
 
-  JsonRowParser(ReadOptions options, InputListener listener) {
+  private final @Nullable UnmarkedHashParser hashParser;
+  private long currentLineNumber;
+
+  /** {@code hasExportLayout} tells whether the current object is laid out as an export's line. */
+  JsonRowParser(ReadOptions options, InputListener listener, BooleanSupplier hasExportLayout) {
+    this.hashParser =
+        options.keysOnly()
+            ? null
+            : new UnmarkedHashParser(
+                hasExportLayout, message -> listener.reportWarning(currentLineNumber, message));
     this.options = options;
     this.listener = listener;
   }
 
   /** Reads the object at whose start {@code parser} is. */
   Row parseObject(JsonParser parser, long lineNumber) throws BadRowException {
+    currentLineNumber = lineNumber;
     return options.keyColumn() == null
         ? parseKeyAndValue(parser, lineNumber)
         : parseKeyAndObject(parser);
@@ -64,7 +75,7 @@ final class JsonRowParser {
         requireField(key, Cells.KEY_FIELD),
         options.keysOnly() ? Cells.EMPTY_VALUE : requireField(value, Cells.VALUE_FIELD),
         encoding,
-        options.keysOnly());
+        hashParser);
   }
 
   private Row parseKeyAndObject(JsonParser parser) throws BadRowException {
@@ -93,7 +104,7 @@ final class JsonRowParser {
         requireField(key, options.getKeyFieldName()),
         options.keysOnly() ? Cells.EMPTY_VALUE : jsonBytes.toByteArray(),
         encoded ? Cells.BASE64_ENCODING : "",
-        options.keysOnly());
+        hashParser);
   }
 
   private void checkDeletedField(String name, JsonToken token) throws BadRowException {

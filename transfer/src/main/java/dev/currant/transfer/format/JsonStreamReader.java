@@ -13,7 +13,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.core.json.JsonFactory;
 
 /** Reads JSON objects that may span lines, in arrays or one after another. */
 final class JsonStreamReader implements RowReader {
@@ -29,10 +28,9 @@ final class JsonStreamReader implements RowReader {
 
   JsonStreamReader(InputStream input, ReadOptions options, InputListener listener) {
     this.parser =
-        new JsonFactory()
-            .createParser(
-                ObjectReadContext.empty(), new InputStreamReader(input, UTF_8.newDecoder()));
-    this.rowParser = new JsonRowParser(options, listener);
+        HashText.FACTORY.createParser(
+            ObjectReadContext.empty(), new InputStreamReader(input, UTF_8.newDecoder()));
+    this.rowParser = new JsonRowParser(options, listener, /* hasExportLayout= */ () -> false);
     this.listener = listener;
   }
 

@@ -68,6 +68,6 @@ public final class KeyListReader implements RowReader {
               + Cells.quoteText(line)
               + " starts or ends with white space; --trim removes it");
     }
-    return Cells.createRow(key.getBytes(UTF_8), Cells.EMPTY_VALUE, "", /* keysOnly= */ true);
+    return Cells.createRow(key.getBytes(UTF_8), Cells.EMPTY_VALUE, "", /* hashParser= */ null);
   }
 }

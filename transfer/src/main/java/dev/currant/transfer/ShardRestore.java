@@ -1,0 +1,119 @@
+package dev.currant.transfer;
+
+import dev.currant.client.BulkWriter;
+import dev.currant.client.CurrantClient;
+import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
+import dev.currant.transfer.ClusterReader.KeyState;
+import dev.currant.transfer.format.Row;
+import dev.currant.transfer.format.RowReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an erased shard its rows back while clients use it. No row replaces a client's write, so a
+ * rerun needs no checkpoint. Call {@link #backfillRows} and then {@link #fillRows}, each with all
+ * rows of the backup. Not thread-safe.
+ */
+public final class ShardRestore {
+  /**
+   * The outcome.
+   *
+   * @param rowCount the backup's rows of the shard, including the other counts
+   * @param supersededRowCount the rows whose keys clients have changed since the erasure
+   * @param skippedRowCount the rows that {@link PurgedKeyPolicy#SKIP} left out
+   * @param undecidedRowCount the rows whose keys were reported
+   */
+  public record Summary(
+      long rowCount, long supersededRowCount, long skippedRowCount, long undecidedRowCount) {}
+
+  private final CurrantClient client;
+  private final TransferRuntime runtime;
+  private final Importer.Options options;
+  private final ClusterReader cluster;
+  private final BitSet slots = new BitSet();
+  private boolean hasPurged;
+
+  /** Throws {@link IllegalArgumentException} if the shard owns no slot. */
+  public ShardRestore(
+      CurrantClient client, TransferRuntime runtime, int shardIndex, Importer.Options options) {
+    this.client = client;
+    this.runtime = runtime;
+    this.options = options;
+    this.cluster = new ClusterReader(client, runtime);
+    IntStream.range(0, Slots.SLOT_COUNT)
+        .filter(slot -> client.getShardIndex(slot) == shardIndex)
+        .forEach(slots::set);
+    if (slots.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster has no shard " + shardIndex + " with slots; see 'currant cluster status'");
+    }
+  }
+
+  /** Saves the rows at the speed of a bulk load, unless the shard has purged. Ignores failures. */
+  public void backfillRows(RowReader backup) throws IOException, InterruptedException {
+    RateLimiter rateLimiter = new RateLimiter(runtime, options.maxRowsPerSecond());
+    BulkWriter writer =
+        client.createBulkWriter(
+            (_, _, _, error) -> hasPurged |= error.getReason() == ErrorReason.BACKFILL_AFTER_PURGE);
+    for (Row row = readRow(backup); row != null && !hasPurged; row = readRow(backup)) {
+      rateLimiter.awaitSendTime();
+      writer.backfillRow(row.key(), row.value(), row.attributes());
+    }
+    writer.flushRows();
+  }
+
+  /** Reads each row's key, and saves the row with a conditional write if it is still missing. */
+  public Summary fillRows(RowReader backup) throws IOException, InterruptedException {
+    List<String> generations = cluster.fetchShardGenerations();
+    RowSender sender =
+        new RowSender(
+            client,
+            runtime,
+            WriteMode.FILL,
+            options.purgedKeyPolicy(),
+            options.undecidedKeyListener());
+    sender.resumeSegment(new TreeMap<>(Map.of(0, Versions.NEVER_WRITTEN)));
+    RateLimiter rateLimiter = new RateLimiter(runtime, options.maxRowsPerSecond());
+    RowReader shardRows = () -> readRow(backup);
+    long rowCount = 0;
+    List<Row> rows = new ArrayList<>();
+    do {
+      rows.clear();
+      shardRows.readRows(RowSender.READ_BATCH_ROW_COUNT, rows);
+      // The sender reads by quorum, which is too slow for all rows.
+      List<KeyState> states = cluster.readKeys(rows);
+      for (int index = 0; index < rows.size(); index++) {
+        if (!states.get(index).equalsRow()) {
+          rateLimiter.awaitSendTime();
+          sender.resendRow(rows.get(index));
+        }
+      }
+      rowCount += rows.size();
+    } while (!rows.isEmpty());
+    sender.flushRows();
+    if (!generations.equals(cluster.fetchShardGenerations())) {
+      throw new IOException("a shard was added, removed, erased or recovered by force meanwhile");
+    }
+    return new Summary(
+        rowCount,
+        sender.getSupersededRowCount(),
+        sender.getSkippedRowCount(),
+        sender.getUndecidedRowCount());
+  }
+
+  private @Nullable Row readRow(RowReader backup) throws IOException {
+    Row row = backup.readRow();
+    while (row != null && !slots.get(Slots.computeSlot(row.key()))) {
+      row = backup.readRow();
+    }
+    return row;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.currant.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.transfer.MockNode.Outcome;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Bug 1509. The key "\0" is in shard 0, and all others are in shard 1. */
+class ShardRestoreTest extends ImportFixture {
+  private static final String[] BACKUP = {"\0 old", "a1", "b1", "c1", "d1", "e1"};
+
+  @Test
+  void restoresOnlyItsShardAndKeepsLiveChanges() throws Exception {
+    reconnectClient(1);
+    node.setValue("b", "live");
+    node.setValue("c", null);
+    node.appendValue("d", "+");
+    Set<String> lostValues = new HashSet<>(Set.of("e1"));
+    node.outcomes = value -> lostValues.remove(value) ? Outcome.UNKNOWN_LOST : Outcome.COMMITTED;
+
+    assertThat(restoreShard(1)).isEqualTo(new ShardRestore.Summary(5, 2, 0, 1));
+
+    assertThat(getValues("\0", "a", "b", "c", "d", "e"))
+        .containsExactly(null, "a1", "live", null, "+", "e1");
+    assertThat(undecidedKeys).singleElement().asString().startsWith("'d'");
+    node.appendValue("a", "+");
+    assertThat(restoreShard(1)).as("a rerun").isEqualTo(new ShardRestore.Summary(5, 3, 0, 1));
+    assertThat(node.getValue("a")).isEqualTo("a1+");
+  }
+
+  @Test
+  void restoresAShardThatHasPurgedOnlyWithTheOption() throws Exception {
+    reconnectClient(1);
+    node.purgeKey("a");
+    node.setValue("b", "live");
+
+    assertThatThrownBy(() -> restoreShard(1)).hasMessageContaining("--purged-keys=write");
+    assertThat(node.getValue("a")).isNull();
+    purgedKeyPolicy = PurgedKeyPolicy.WRITE;
+    restoreShard(1);
+
+    assertThat(getValues("\0", "a", "b", "e")).containsExactly(null, "a1", "live", "e1");
+  }
+
+  @Test
+  void refusesAnUnknownShard() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> restoreShard(1))
+        .withMessageContaining("no shard 1");
+  }
+
+  private ShardRestore.Summary restoreShard(int shardIndex) throws Exception {
+    ShardRestore restore =
+        new ShardRestore(
+            client,
+            runtime,
+            shardIndex,
+            new Importer.Options(WriteMode.FILL, purgedKeyPolicy, 0, false, undecidedKeys::add));
+    restore.backfillRows(createReader(BACKUP));
+    return restore.fillRows(createReader(BACKUP));
+  }
+}
