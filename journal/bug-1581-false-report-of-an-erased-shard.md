@@ -12,4 +12,4 @@ Asking those shards too was rejected: one that is being removed may be stopped, 
 
 **What stays.** A shard that lost writes before it got its first slots during the job still stops the import. Its generation does not say when that loss was, and the error is the safe answer.
 
-**Tests.** `ImportJobTest.acceptsAShrinkAndAGrowthOnlyWithTheOption` and `acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince`.
+**Tests.** The seed passes. `ImportJobTest.acceptsAShrinkAndAGrowthOnlyWithTheOption` and `acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince`.

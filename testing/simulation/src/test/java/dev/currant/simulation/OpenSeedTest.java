@@ -14,8 +14,7 @@ final class OpenSeedTest {
   @CsvSource({
     "50030557, AVAILABILITY, BUSY writes arrive faster",
     "50004368, AVAILABILITY, an atomic update of the key overtook",
-    "50033945, UNEXPECTED_ERROR, too many reads need the disk",
-    "50033651, EXCEPTION, a shard was erased or recovered by force"
+    "50033945, UNEXPECTED_ERROR, too many reads need the disk"
   })
   void knownIssueSeedFailsItsCheck(long seed, String checkName, String expectedText) {
     assertThat(SeedRunner.runSeed(seed, null).violations())
