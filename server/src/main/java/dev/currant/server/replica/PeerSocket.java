@@ -16,9 +16,9 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.unix.SegmentedDatagramPacket;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +46,11 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   /** Linux before 6.9 accepts no more segments in one send. */
   private static final int MAX_GROUP_DATAGRAM_COUNT = 64;
 
+  private static final boolean SUPPORTS_SEGMENTATION =
+      Transport.isEpoll() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+
+  private static final long SEGMENTATION_RETRY_NANOS = 1_000_000_000;
+
   private final Channel channel = Transport.createDatagramChannel();
   private final byte[] receiveBuffer = new byte[MAX_DATAGRAM_BYTES];
   private final @Nullable PacketProtection protection;
@@ -63,8 +68,8 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   /** Noted at the start of the group, since a replaced peer changes its address with its keys. */
   private @Nullable InetSocketAddress groupAddress;
 
-  private boolean segmenting =
-      Transport.isEpoll() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+  /** By peer index: when a segmented send failed, if that was in the last second. */
+  private final Map<Integer, Long> failureNanosByPeer = new HashMap<>();
 
   /** Without {@code protection}, a datagram is the packet itself. */
   PeerSocket(
@@ -117,12 +122,21 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     if (flushNeeded) {
       flushNeeded = false;
       writeGroup();
+      if (!failureNanosByPeer.isEmpty()) {
+        long nowNanos = System.nanoTime();
+        failureNanosByPeer.values().removeIf(nanos -> nowNanos - nanos > SEGMENTATION_RETRY_NANOS);
+      }
       channel.flush();
     }
   }
 
+  /** Returns whether consecutive datagrams for the peer pass the kernel in one send. */
+  boolean isSegmenting(int peerIndex) {
+    return SUPPORTS_SEGMENTATION && !failureNanosByPeer.containsKey(peerIndex);
+  }
+
   private boolean canJoinGroup(int peerIndex, int length) {
-    return segmenting
+    return isSegmenting(peerIndex)
         && groupBytes > 0
         && peerIndex == groupPeerIndex
         && length <= groupDatagramBytes
@@ -142,22 +156,40 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
       return;
     }
     ByteBuf content = channel.alloc().directBuffer(length, length).writeBytes(group, 0, length);
-    var _ =
-        length == groupDatagramBytes
-            ? channel.write(new DatagramPacket(content, address))
-            : channel
-                .write(new SegmentedDatagramPacket(content, groupDatagramBytes, address))
-                .addListener(this::checkSegmentedSend);
+    if (length == groupDatagramBytes) {
+      var _ = channel.write(new DatagramPacket(content, address));
+    } else {
+      writeSegmented(content, groupDatagramBytes, groupPeerIndex, address);
+    }
   }
 
-  /** The kernel refuses segments above the path's MTU, and on some devices and IPsec routes. */
-  private void checkSegmentedSend(Future<?> result) {
-    if (segmenting && !result.isSuccess() && channel.isActive()) {
-      segmenting = false;
-      LOG.info(
-          "peer datagrams are sent singly, since a segmented send failed: {}",
-          result.cause().toString());
+  /**
+   * The kernel refuses segments above the path's MTU, and on some devices and IPsec routes. The
+   * errno does not tell that from a route outage, so a refused group is sent again singly, and a
+   * later retry of segmentation loses nothing.
+   */
+  private void writeSegmented(
+      ByteBuf content, int datagramBytes, int peerIndex, InetSocketAddress address) {
+    var _ =
+        channel
+            .write(new SegmentedDatagramPacket(content.retain(), datagramBytes, address))
+            .addListener(
+                result -> {
+                  if (!result.isSuccess() && channel.isActive()) {
+                    LOG.debug("a segmented send to {} failed", address, result.cause());
+                    failureNanosByPeer.put(peerIndex, System.nanoTime());
+                    writeSingly(content, datagramBytes, address);
+                  }
+                  content.release();
+                });
+  }
+
+  private void writeSingly(ByteBuf content, int datagramBytes, InetSocketAddress address) {
+    for (int offset = 0; offset < content.capacity(); offset += datagramBytes) {
+      int length = Math.min(datagramBytes, content.capacity() - offset);
+      var _ = channel.write(new DatagramPacket(content.retainedSlice(offset, length), address));
     }
+    channel.flush();
   }
 
   @Override

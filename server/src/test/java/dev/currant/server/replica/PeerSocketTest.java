@@ -1,9 +1,11 @@
 package dev.currant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.time.Times;
+import dev.currant.server.TestCluster;
 import dev.currant.server.io.Transport;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -80,6 +83,27 @@ final class PeerSocketTest {
         assertThat(Arrays.copyOf(received.getData(), received.getLength()))
             .isEqualTo(createPacket(index, lengths[index]));
       }
+    }
+  }
+
+  /** Bug 1580. The kernel refuses a send to port 0. */
+  @Test
+  void failedSendSuspendsSegmentationBrieflyAndOnlyForItsPeer() throws Exception {
+    InetSocketAddress invalidAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (PeerSocket socket = new PeerSocket(eventLoop, invalidAddress, null)) {
+      assumeThat(eventLoop.submit(() -> socket.isSegmenting(0)).get()).isTrue();
+      socket.setPeerAddresses(List.of(invalidAddress, invalidAddress));
+      Callable<List<Boolean>> sendGroup =
+          () -> {
+            socket.sendPacket(0, createPacket(0, 100), 100);
+            socket.sendPacket(0, createPacket(1, 100), 100);
+            socket.flushPackets();
+            return List.of(socket.isSegmenting(0), socket.isSegmenting(1));
+          };
+
+      assertThat(eventLoop.submit(sendGroup).get()).containsExactly(false, true);
+      TestCluster.waitUntil(
+          "segmentation resumes", () -> eventLoop.submit(sendGroup).get().getFirst());
     }
   }
 
