@@ -177,6 +177,10 @@ public final class Pacer {
     return true;
   }
 
+  void recordGap(long segmentCount, long nowNanos) {
+    redundancy.recordGap(segmentCount, roundTripNanos, nowNanos);
+  }
+
   void countNewSegment(int byteCount) {
     intervalSegmentCount++;
     intervalNewBytes += byteCount;
@@ -228,8 +232,10 @@ public final class Pacer {
         -Math.min(intervalShortestEchoNanos, roundTripNanos + MAX_QUEUE_DELAY_NANOS), nowNanos);
     baseDelayNanos = -negatedEchoDelays.getMaximum(nowNanos);
     boolean queued = intervalShortestEchoNanos - baseDelayNanos > MAX_QUEUE_DELAY_NANOS;
-    // A queue without loss may be another flow's, and then fewer copies would only add stalls.
-
+    if (heavyLoss || queued) {
+      redundancy.discardBursts();
+    }
+    // A queue without loss may be another flow's, and then fewer repeats would only add stalls.
     if (heavyLoss || (queued && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }

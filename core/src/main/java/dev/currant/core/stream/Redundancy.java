@@ -24,7 +24,19 @@ final class Redundancy {
   /** Reports of gaps that are closer together than this belong to one burst. */
   private static final long MIN_BURST_SPACING_NANOS = 20 * MILLISECOND;
 
-  private static final long BURST_MEMORY_NANOS = 30 * SECOND;
+  /**
+   * Copies save one round trip per burst, and take four times the packets. They are sent while
+   * those round trips exceed this share of the time by {@link #BURST_STALL_THRESHOLD_NANOS}.
+   */
+  private static final double TOLERATED_BURST_STALL_SHARE = 0.005;
+
+  private static final long BURST_STALL_THRESHOLD_NANOS = 100 * MILLISECOND;
+
+  /** Copies end at most 10 s after the last burst. */
+  private static final long MAX_BURST_STALL_NANOS = 150 * MILLISECOND;
+
+  /** A single burst is usually a freeze or a cut, and the peer needs its CPU to recover. */
+  private static final long MAX_STALL_NANOS_PER_BURST = 80 * MILLISECOND;
 
   /**
    * The share of time for which a stream may stall behind a retransmission. While a voter is down
@@ -49,6 +61,10 @@ final class Redundancy {
   private int parityGroupSize;
   private long lastGapNanos = Times.DISTANT_PAST;
   private long burstNanos = Times.DISTANT_PAST;
+
+  /** The stall time beyond the tolerated share, as of {@link #burstNanos}. */
+  private long burstStallNanos;
+
   private double capacityBytesPerSecond;
   private long capacityMemoryNanos = MIN_CAPACITY_MEMORY_NANOS;
   private long capacityExpiryNanos = Times.DISTANT_PAST;
@@ -78,19 +94,33 @@ final class Redundancy {
     return delaysNanos[repeatIndex];
   }
 
-  /**
-   * Records that the peer lacks {@code segmentCount} consecutive segments. Only a second burst adds
-   * copies: a single one is usually a freeze or a cut, and the peer needs its CPU to recover.
-   */
-  void recordGap(long segmentCount, long nowNanos) {
+  /** Records that the peer lacks {@code segmentCount} consecutive segments. */
+  void recordGap(long segmentCount, long roundTripNanos, long nowNanos) {
     if (segmentCount < MIN_BURST_SEGMENTS) {
       return;
     }
     long spacingNanos = nowNanos - lastGapNanos;
     lastGapNanos = nowNanos;
-    if (spacingNanos >= MIN_BURST_SPACING_NANOS && spacingNanos < BURST_MEMORY_NANOS) {
+    if (spacingNanos >= MIN_BURST_SPACING_NANOS) {
+      burstStallNanos =
+          Math.min(
+              MAX_BURST_STALL_NANOS,
+              computeBurstStallNanos(nowNanos)
+                  + Math.min(MAX_STALL_NANOS_PER_BURST, roundTripNanos));
       burstNanos = nowNanos;
     }
+  }
+
+  /**
+   * Records that the recent bursts came from a full queue, which copies would only fill further.
+   */
+  void discardBursts() {
+    burstStallNanos = 0;
+  }
+
+  private long computeBurstStallNanos(long nowNanos) {
+    return Math.max(
+        0, burstStallNanos - (long) (TOLERATED_BURST_STALL_SHARE * (nowNanos - burstNanos)));
   }
 
   /**
@@ -120,7 +150,7 @@ final class Redundancy {
   /** {@code maxCopyCount} counts the first transmission too. */
   void chooseRepeats(
       double averageLoss, double segmentsPerRoundTrip, double maxCopyCount, long nowNanos) {
-    boolean bursty = nowNanos - burstNanos < BURST_MEMORY_NANOS;
+    boolean bursty = computeBurstStallNanos(nowNanos) >= BURST_STALL_THRESHOLD_NANOS;
     delaysNanos = bursty ? BURST_LOSS_DELAYS_NANOS : RANDOM_LOSS_DELAYS_NANOS;
     int maxRepeatCount = (int) Math.min(delaysNanos.length, maxCopyCount - 1);
     double loss = Math.max(0, averageLoss);

@@ -225,7 +225,7 @@ public final class StreamSender {
   private void retransmitSegments(PacketWriter writer, long sentBeforeNanos, long nowNanos) {
     int scannedCount = 0;
     for (StreamAck.Range range : missingRanges) {
-      pacer.redundancy.recordGap(range.end() - range.start(), nowNanos);
+      pacer.recordGap(range.end() - range.start(), nowNanos);
       for (long number = range.start(); number < Math.min(range.end(), sentCount); number++) {
         if (++scannedCount > MAX_RETRANSMISSION_SCAN) {
           return;

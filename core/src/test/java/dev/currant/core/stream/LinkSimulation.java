@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 
 /** One stream over a link with a 70 ms round trip, loss and a tail-drop queue, in virtual time. */
 final class LinkSimulation {
@@ -47,6 +48,9 @@ final class LinkSimulation {
   int burstRecordCount;
 
   int heartbeatMillis = 1;
+
+  /** The rate of another flow that shares the link's queue, at the given time. */
+  LongToDoubleFunction crossTraffic = _ -> 0;
 
   private final StreamSender sender;
   private final StreamReceiver receiver = new StreamReceiver(1);
@@ -86,6 +90,10 @@ final class LinkSimulation {
       }
       for (int count = nowNanos % SECOND == 0 ? burstRecordCount : 0; count > 0; count--) {
         sender.appendRecord(RECORD);
+      }
+      if (busyUntilNanos <= nowNanos + MAX_QUEUE_NANOS) {
+        double crossShare = crossTraffic.applyAsDouble(nowNanos) / bytesPerSecond;
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (crossShare * MILLISECOND);
       }
       receiveReplies();
       if (step % heartbeatMillis == 0) {

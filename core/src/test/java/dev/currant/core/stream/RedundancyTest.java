@@ -75,6 +75,37 @@ class RedundancyTest {
     assertThat(link.pacer.getCopyCount()).isEqualTo(2);
   }
 
+  /** Bug 1461. Two retransmissions stall this link for 24 ms, and copies took 30 s. */
+  @Test
+  void fewBurstsOnAShortLinkAddNoCopies() {
+    Redundancy redundancy = new Redundancy(FeatureLevel.createFixed(FeatureLevel.NEWEST));
+
+    assertThat(recordBursts(redundancy, /* startNanos= */ 0, 2, SECOND)).isZero();
+    assertThat(recordBursts(redundancy, 2 * SECOND, 10, SECOND / 10)).isEqualTo(3);
+  }
+
+  /** Bug 1461. Another flow fills the queue twice a second, until it drops packets. */
+  @Test
+  void burstsFromAFullQueueAddNoCopies() {
+    link.crossTraffic = nowNanos -> nowNanos % (SECOND / 2) < SECOND / 4 ? 1.15 * 125e6 : 0;
+    link.lossModel = nowNanos -> (nowNanos + SECOND / 4) % (SECOND / 2) < 6 * MILLISECOND;
+
+    for (int second = 0; second < 20; second++) {
+      link.measureLateShare(WRITES_PER_SECOND, 1);
+      assertThat(link.pacer.getCopyCount()).isLessThanOrEqualTo(2);
+    }
+  }
+
+  /** Returns the repeats of each segment afterwards, at a round trip of 12 ms. */
+  private static int recordBursts(
+      Redundancy redundancy, long startNanos, int burstCount, long spacingNanos) {
+    for (int index = 0; index < burstCount; index++) {
+      redundancy.recordGap(20, 12 * MILLISECOND, startNanos + index * spacingNanos);
+    }
+    redundancy.chooseRepeats(0, 20, 10, startNanos + burstCount * spacingNanos);
+    return redundancy.getRepeatCount();
+  }
+
   @Test
   void returnsToOneCopyAfterBurstsEnd() {
     link.lossModel = nowNanos -> nowNanos < 4 * SECOND && nowNanos % SECOND < 20 * MILLISECOND;
