@@ -40,7 +40,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Exits with 1 unless all nodes serve, hear their shard's voters, and have all moved rows.")
+          "Exits with 1 unless all nodes serve, hear their shard's voters, have all moved rows, and have filled their caches.")
   private boolean shouldCheck;
 
   @Option(
@@ -80,6 +80,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             output,
             "have a stalled disk",
             listNodes(statuses, status -> "1".equals(status.info().get("disk_stalled"))));
+    hasFault |= reportNodes(output, "are filling their row caches", listColdNodes(statuses));
     if (statuses.stream().allMatch(ClusterStatusCommand::supportsHigherLevel)) {
       output.println(
           "All nodes run the new release; 'cluster finalize-upgrade' enables its features.");
@@ -102,6 +103,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
   static List<String> listIncompleteNodes(List<NodeStatus> statuses) {
     return listNodes(
         statuses, status -> !status.info().getOrDefault("move_incomplete_slots", "0").equals("0"));
+  }
+
+  /** Such a node serves, but a rolling restart that went on would leave no warm copy. */
+  static List<String> listColdNodes(List<NodeStatus> statuses) {
+    return listNodes(statuses, status -> "1".equals(status.info().get("cache_warming")));
   }
 
   private static boolean supportsHigherLevel(NodeStatus status) {

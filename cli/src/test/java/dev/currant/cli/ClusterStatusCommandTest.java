@@ -29,6 +29,15 @@ final class ClusterStatusCommandTest {
         .containsExactly("b0");
   }
 
+  /** Bug 1462. */
+  @Test
+  void servingNodeThatFillsItsCacheIsCold() {
+    NodeStatus cold = new NodeStatus("b0", NodeState.SERVING, "", Map.of("cache_warming", "1"));
+    NodeStatus warm = new NodeStatus("c0", NodeState.SERVING, "", Map.of("cache_warming", "0"));
+
+    assertThat(ClusterStatusCommand.listColdNodes(List.of(cold, warm))).containsExactly("b0");
+  }
+
   private static NodeStatus createStatus(int version, int nodeCount) {
     return new NodeStatus(
         "a0",
