@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,14 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     }
     requestBufferSize(ChannelOption.SO_RCVBUF);
     requestBufferSize(ChannelOption.SO_SNDBUF);
+    int receiveBufferBytes =
+        Objects.requireNonNull(channel.config().getOption(ChannelOption.SO_RCVBUF));
+    if (receiveBufferBytes < SOCKET_BUFFER_BYTES) {
+      LOG.warn(
+          "the peer socket's receive buffer has only {} bytes, so a short stall drops datagrams; set the sysctl net.core.rmem_max to {}",
+          receiveBufferBytes,
+          SOCKET_BUFFER_BYTES);
+    }
     channel.pipeline().addLast(handler);
     Transport.bindChannel(channel, eventLoop, listenAddress);
   }
