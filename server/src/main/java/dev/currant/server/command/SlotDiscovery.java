@@ -29,6 +29,7 @@ final class SlotDiscovery {
 
   private final Topology topology;
   private final Node localNode;
+  private final int writeQuorum;
   private final Map<String, NodeHealth> healthById;
 
   /** Each shard's copies in this region, the primary first. */
@@ -38,6 +39,7 @@ final class SlotDiscovery {
   SlotDiscovery(NodeConfig config, Map<String, NodeHealth> healthById) {
     this.topology = config.getTopology();
     this.localNode = config.getNode();
+    this.writeQuorum = config.getReplicaConfig().writeQuorum();
     this.healthById = healthById;
     Set<Integer> localShards =
         topology.listAllNodes().stream()
@@ -123,15 +125,23 @@ final class SlotDiscovery {
     writer.writeVerbatim(text.toString());
   }
 
-  /** A shard has failed if no region has a healthy copy: a node forwards around any other fault. */
+  /**
+   * A node forwards around any fault of a shard that has a healthy copy. One whose voters are all
+   * degraded is slow but answers, and clients such as ioredis would not connect if it had failed.
+   */
+  private boolean isAvailable(List<Node> members) {
+    return members.stream().anyMatch(node -> getHealth(node) == NodeHealth.HEALTHY)
+        || members.stream()
+                .filter(node -> !node.isReadReplica() && getHealth(node) != NodeHealth.DOWN)
+                .count()
+            >= writeQuorum;
+  }
+
   void writeInfo(RespWriter writer) {
-    Set<Integer> healthyShards =
-        topology.listAllNodes().stream()
-            .filter(node -> getHealth(node) == NodeHealth.HEALTHY)
-            .map(Node::shard)
-            .collect(Collectors.toSet());
     int healthySlotCount =
-        healthyShards.stream()
+        topology.groupMembersByShard().entrySet().stream()
+            .filter(members -> isAvailable(members.getValue()))
+            .map(Map.Entry::getKey)
             .flatMap(shard -> topology.shards().get(shard).slots().stream())
             .mapToInt(range -> range.last() - range.first() + 1)
             .sum();
