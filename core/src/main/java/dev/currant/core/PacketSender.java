@@ -41,6 +41,7 @@ final class PacketSender {
   private final HoldReport[] lastReports = new HoldReport[Limits.MAX_MEMBER_COUNT];
   private long lastFlushCount;
   private long lastFlushNanos = Times.DISTANT_PAST;
+  private volatile long congestionEndNanos = Times.DISTANT_PAST;
 
   PacketSender(ReplicaParts parts) {
     this.parts = parts;
@@ -50,6 +51,11 @@ final class PacketSender {
     this.promisedExtensionNanos = new long[lastHeartbeatNanos.length];
     Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
     Arrays.fill(lastReports, new HoldReport(0, 0, 0, 0, false));
+  }
+
+  /** Returns whether the packets to any member are queued or dropped. Thread-safe. */
+  boolean hasCongestedLink() {
+    return local.getNowNanos() < congestionEndNanos;
   }
 
   /** Sends what is due, and returns when the next heartbeat is. */
@@ -71,6 +77,9 @@ final class PacketSender {
         writeHeartbeat(peer, nowNanos);
       }
       peer.writer.flushPacket();
+      if (peer.pacer.getCongestionEndNanos() > congestionEndNanos) {
+        congestionEndNanos = peer.pacer.getCongestionEndNanos();
+      }
       nextNanos = Math.min(nextNanos, computeDueNanos(peer, nowNanos));
     }
     return nextNanos;

@@ -262,8 +262,14 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public boolean hasCongestedLink() {
+    return sender.hasCongestedLink();
+  }
+
+  @Override
   public boolean isDiskSlow() {
-    return parts.commit.isDiskSlow(local.getNowNanos());
+    return parts.commit.isDiskSlow(local.getNowNanos())
+        || local.environment.rowStore().hasLoadBacklog();
   }
 
   @Override

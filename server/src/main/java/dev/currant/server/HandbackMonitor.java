@@ -42,7 +42,7 @@ final class HandbackMonitor {
         readReplicas.stream().anyMatch(peer -> peer.region().equals(node.region()));
     services
         .handbackFence()
-        .setEnabled(hasReadReplica, services.isPreferred(), services.clock().getMonotonicNanos());
+        .setEnabled(hasReadReplica, services.isCurrent(), services.clock().getMonotonicNanos());
     scheduler.execute(
         () -> {
           if (!checking) {
@@ -68,7 +68,7 @@ final class HandbackMonitor {
   private void finishCheck(long startNanos) {
     services
         .handbackFence()
-        .recordCheck(services.isPreferred(), startNanos, services.clock().getMonotonicNanos());
+        .recordCheck(services.isCurrent(), startNanos, services.clock().getMonotonicNanos());
     var _ = scheduler.schedule(this::startCheck, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

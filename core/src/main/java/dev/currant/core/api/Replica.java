@@ -116,12 +116,21 @@ public interface Replica {
   boolean isIsolated();
 
   /**
+   * Returns whether the packets to a member meet a lasting queue or a rise of their loss. Bulk
+   * transfers should then slow down. Thread-safe.
+   */
+  boolean hasCongestedLink();
+
+  /**
    * Returns whether this voter reaches too few voters for a write, and knows of no update in
    * progress, so that no deadline that has passed can be extended. Thread-safe.
    */
   boolean isRenewalImpossible();
 
-  /** Returns whether a slow flush is in progress or has just ended. Thread-safe. */
+  /**
+   * Returns whether a slow flush is in progress or has just ended, or loads are queued.
+   * Thread-safe.
+   */
   boolean isDiskSlow();
 
   /**

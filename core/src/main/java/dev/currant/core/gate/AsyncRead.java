@@ -258,6 +258,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     context.readRow(
         key,
         result.row,
+        deadlineNanos,
         row -> {
           result.row = row;
           if (selector == null) {

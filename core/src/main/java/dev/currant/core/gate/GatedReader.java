@@ -233,6 +233,7 @@ final class GatedReader implements ReplicaReader {
     context.readRow(
         key,
         new Row(),
+        readCheck.nowNanos + options.timeoutNanos,
         row -> {
           ReadExplanation explanation = new ReadExplanation(context, readCheck, gateReason);
           SequencedMap<String, String> fields = explanation.explainRead(key, row, readOptions);

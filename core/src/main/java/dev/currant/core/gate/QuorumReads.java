@@ -85,7 +85,7 @@ public final class QuorumReads {
     this.peers = peers;
     this.table = table;
     this.replicator = replicator;
-    this.rowLookup = new RowLookup(local, /* maxValueBytes= */ 0);
+    this.rowLookup = RowLookup.createForQuorumReads(local, /* maxValueBytes= */ 0);
   }
 
   /** Follows a quorum read of {@code key} that starts after this call. */

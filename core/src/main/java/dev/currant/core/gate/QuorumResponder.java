@@ -32,7 +32,7 @@ public final class QuorumResponder {
     this.local = local;
     this.peers = peers;
     this.table = table;
-    this.rowLookup = new RowLookup(local, MAX_RECORD_BYTES);
+    this.rowLookup = RowLookup.createForQuorumReads(local, MAX_RECORD_BYTES);
   }
 
   public void receiveRequest(Peer peer, PacketSection.QuorumRequest request) {

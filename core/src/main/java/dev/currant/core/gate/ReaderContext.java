@@ -61,7 +61,12 @@ final class ReaderContext {
   }
 
   /** Passes the row to {@code onRead} on this thread: at once if it is cached. */
-  void readRow(byte[] key, Row target, Consumer<Row> onRead, RequestCallback<?> failureCallback) {
+  void readRow(
+      byte[] key,
+      Row target,
+      long deadlineNanos,
+      Consumer<Row> onRead,
+      RequestCallback<?> failureCallback) {
     if (rowStore.readCachedRow(key, 0, key.length, target)) {
       onRead.accept(target);
       return;
@@ -69,6 +74,7 @@ final class ReaderContext {
     rowStore.loadRow(
         key,
         target,
+        deadlineNanos - shared.local.getNowNanos(),
         row ->
             executor.execute(
                 row == null

@@ -1,23 +1,41 @@
 package dev.currant.core.peer;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up visible rows for the replica thread without waiting for the disk. */
 public final class RowLookup {
+  /** Keeps the lookups of quorum reads out of the queue that writes and updates wait in. */
+  private static final long QUORUM_READ_CLIENT_ID = -1;
+
+  private static final long QUORUM_READ_TIMEOUT_NANOS = 500 * Times.MILLISECOND;
+
   private final LocalReplica local;
   private final Row cachedRow;
+  private final boolean isForQuorumReads;
 
   /** See {@link Row#maxValueBytes}. */
   public RowLookup(LocalReplica local, int maxValueBytes) {
+    this(local, maxValueBytes, /* isForQuorumReads= */ false);
+  }
+
+  private RowLookup(LocalReplica local, int maxValueBytes, boolean isForQuorumReads) {
     this.local = local;
+    this.isForQuorumReads = isForQuorumReads;
     this.cachedRow = createRow(maxValueBytes);
   }
 
-  private static Row createRow(int maxValueBytes) {
+  /** A quorum read repeats its lookups while it has a reader, so those expire in the disk queue. */
+  public static RowLookup createForQuorumReads(LocalReplica local, int maxValueBytes) {
+    return new RowLookup(local, maxValueBytes, /* isForQuorumReads= */ true);
+  }
+
+  private Row createRow(int maxValueBytes) {
     Row row = new Row();
     row.maxValueBytes = maxValueBytes;
+    row.clientId = isForQuorumReads ? QUORUM_READ_CLIENT_ID : 0;
     return row;
   }
 
@@ -54,6 +72,7 @@ public final class RowLookup {
         .loadRow(
             key,
             createRow(cachedRow.maxValueBytes),
+            isForQuorumReads ? QUORUM_READ_TIMEOUT_NANOS : Long.MAX_VALUE,
             row ->
                 local.executeUnlessStopped(row == null ? onRefusal : () -> consumer.accept(row)));
   }

@@ -59,6 +59,29 @@ public interface RowStore {
   }
 
   /**
+   * As the other overloads, but the store may also refuse a load that is still queued after half of
+   * {@code timeoutNanos}. Loads with a positive {@link Row#clientId} are refused first in an
+   * overload.
+   */
+  default void loadRow(
+      byte[] key, Row target, long timeoutNanos, Consumer<@Nullable Row> callback) {
+    loadRow(key, target, callback);
+  }
+
+  /** Returns whether loads wait in a queue for the disk. Thread-safe. */
+  default boolean hasLoadBacklog() {
+    return false;
+  }
+
+  /**
+   * Returns whether the cache is being filled, and the disk has fallen behind the loads during this
+   * fill. Thread-safe.
+   */
+  default boolean isOverloadedDuringFill() {
+    return false;
+  }
+
+  /**
    * Returns the highest installed row of {@code key} that {@link #loadWrittenRow} may not find yet,
    * or null. Called on the replica thread; never waits for the disk.
    */

@@ -69,6 +69,7 @@ public final class Pacer {
   }
 
   final Redundancy redundancy;
+  private final CongestionSignal congestion = new CongestionSignal();
 
   /** Gives the delay without a queue; {@link #roundTripNanos} adopts a queue that is stable. */
   private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
@@ -135,6 +136,12 @@ public final class Pacer {
   public void recordTransit(long transitNanos, long nowNanos) {
     negatedRecentTransits.addSample(-transitNanos, nowNanos);
     negatedBaseTransits.addSample(-transitNanos, nowNanos);
+    congestion.recordQueue(transitNanos + negatedBaseTransits.getMaximum(nowNanos), nowNanos);
+  }
+
+  /** Returns the time until which bulk transfers should yield to this link's packets. */
+  public long getCongestionEndNanos() {
+    return congestion.getEndNanos();
   }
 
   /** Returns the delay that all recent packets met in the queues of links and threads. */
@@ -209,6 +216,8 @@ public final class Pacer {
     if (elapsedNanos < SECOND + roundTripNanos) {
       long receivedCount = status.receivedPacketCount() - intervalStartReceivedCount;
       double loss = 1 - (double) receivedCount / packetCount;
+      congestion.recordLoss(
+          packetCount - receivedCount, Math.max(0, averageLoss) * packetCount, nowNanos);
       double weight = Math.min(1, packetCount / LOSS_MEMORY_PACKETS);
       averageLoss += weight * (Math.clamp(loss, -CONGESTION_LOSS, CONGESTION_LOSS) - averageLoss);
       adjustLink(loss, status.hasReads(), (double) elapsedNanos / SECOND, nowNanos);

@@ -74,8 +74,14 @@ public record NodeServices(
         : forwarder.getRouting().selectClientTopology(instance.getSlotAccess());
   }
 
-  /** Returns whether the node has no unready reason and hears the peers that reads need. */
+  /** Returns whether the node {@link #isCurrent}, and no cold cache slows it down. */
   public boolean isPreferred() {
+    ReplicaInstance instance = supervisor.getInstance();
+    return instance != null && isCurrent() && !instance.hasSlowColdCache(handbackFence.isEnabled());
+  }
+
+  /** Returns whether the node has no unready reason and hears the peers that reads need. */
+  public boolean isCurrent() {
     ReplicaInstance instance = supervisor.getInstance();
     return instance != null && !instance.replica().isIsolated() && findUnreadyReason() == null;
   }

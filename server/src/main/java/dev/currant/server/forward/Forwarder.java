@@ -132,6 +132,10 @@ public final class Forwarder {
         .thenApply(_ -> healthById);
   }
 
+  public CopySurvey getCopySurvey(int shardIndex) {
+    return routers.get(shardIndex).copySurvey;
+  }
+
   /** Other threads than the shard's router may call only the fence's thread-safe methods. */
   public WriteFence getWriteFence(int shardIndex) {
     return routers.get(shardIndex).writeFence;

@@ -41,6 +41,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
 
   final WriteFence writeFence = new WriteFence();
   final AtomicBoolean unreachable = new AtomicBoolean();
+  final CopySurvey copySurvey;
 
   private final Link.Context context;
   private final int shardIndex;
@@ -69,7 +70,15 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     this.shardIndex = shardIndex;
     this.timers = new TimerWheel(context.getNanos());
     this.router = new ShardRouter<>(this, timers, writeFence, ReadPolicy.DEFAULT);
+    this.copySurvey = new CopySurvey(context, this::refreshLinks);
     replaceLinks(targetsByMemberId);
+  }
+
+  private List<Link> refreshLinks() {
+    if (!tickScheduled) {
+      runTick();
+    }
+    return links;
   }
 
   /** Thread-safe. */

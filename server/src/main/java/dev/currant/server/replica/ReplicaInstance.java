@@ -44,6 +44,21 @@ public record ReplicaInstance(
     return overloadSignal.getAsBoolean();
   }
 
+  @Override
+  public boolean hasCongestedLink() {
+    return replica.hasCongestedLink();
+  }
+
+  /**
+   * Returns whether the row cache is filling, and another copy would be faster. A read replica
+   * always is, and a copy in another region only once the disk has fallen behind.
+   */
+  public boolean hasSlowColdCache(boolean regionHasReadReplica) {
+    return regionHasReadReplica
+        ? storage.cacheWarmingCheck().test(Long.MAX_VALUE)
+        : storage.rowStore().isOverloadedDuringFill();
+  }
+
   /** Tells the replica its shard's moves, and the size of the cluster. */
   public void applyTopology(NodeConfig config) {
     executor.execute(createTopologyUpdate(replica, config));

@@ -122,12 +122,10 @@ public final class LocalShard {
     boolean isResuming = instance != null && instance.replica().isResuming();
     laggingReadReplica =
         isReadReplica && instance != null && (isResuming || instance.replica().isIsolated());
-    // Another region is faster than a lagging replica, but not faster than the disk.
+    // In both cases this node reports DEGRADED, so no two copies forward to each other.
     slowerThanOtherCopies =
-        isResuming
-            || (instance != null
-                && handbackFence.isEnabled()
-                && instance.storage().cacheWarmingCheck().test(Long.MAX_VALUE));
+        (isResuming || (instance != null && instance.hasSlowColdCache(handbackFence.isEnabled())))
+            && forwarder.getCopySurvey(shardIndex).mayHaveReadyCopy();
     return serving || answersBeforeServing ? view : null;
   }
 
@@ -140,8 +138,8 @@ public final class LocalShard {
   }
 
   /**
-   * Returns whether, at {@link #beginPipeline}, the replica lagged, or was filling its row cache in
-   * a region with another copy.
+   * Returns whether, at {@link #beginPipeline}, the replica lagged or had a slow cold cache, while
+   * another copy was ready.
    */
   boolean isSlowerThanOtherCopies() {
     return slowerThanOtherCopies;

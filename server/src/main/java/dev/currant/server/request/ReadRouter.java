@@ -222,8 +222,12 @@ public final class ReadRouter {
       if (store.readCachedRow(operation.key, 0, operation.key.length, row)) {
         completeFetch(gated, row);
       } else {
+        long nowNanos = clock.getMonotonicNanos();
         store.loadRow(
-            operation.key, row, loaded -> ioExecutor.execute(() -> completeFetch(gated, loaded)));
+            operation.key,
+            row,
+            operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
+            loaded -> ioExecutor.execute(() -> completeFetch(gated, loaded)));
       }
     }
 

@@ -8,6 +8,7 @@ import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.HealthState;
 import dev.currant.protocol.Versions;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
@@ -71,11 +72,17 @@ final class WriteRouter {
    * that the replica has missed.
    */
   private boolean prefersPeer(RequestSettings settings, LocalReplicaView replica) {
-    Replica localReplica = replica.instance().replica();
     return !settings.local
         && (shard.isReadReplica()
-            || (!settings.options.bulk
-                && (localReplica.isResuming() || localReplica.hasSlowWrites())));
+            || (!settings.options.bulk && hasBetterVoter(replica.instance().replica())));
+  }
+
+  private boolean hasBetterVoter(Replica localReplica) {
+    boolean isResuming = localReplica.isResuming();
+    return (isResuming || localReplica.hasSlowWrites())
+        && forwarder
+            .getCopySurvey(shard.getIndex())
+            .mayHaveBetterVoter(isResuming ? HealthState.DEGRADED : HealthState.SLOW_WRITES);
   }
 
   void attemptWrite(Operation write, WriteRoute route) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.HealthState;
 import dev.currant.server.TestCluster;
 import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.ScriptedNode.Mode;
@@ -139,6 +140,22 @@ final class ForwarderTest {
     forwardRead();
     assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
     assertThat(near.commandNames).doesNotContain("CSET");
+  }
+
+  /** Bug 1461. */
+  @Test
+  void surveyFindsNoBetterCopyWhileAllAreDegradedOrSilent() throws Exception {
+    CopySurvey survey = forwarder.getCopySurvey(1);
+    near.mode = Mode.DEGRADED;
+    far.mode = Mode.FROZEN;
+    TestCluster.waitUntil(
+        "no copy is better",
+        () -> !survey.mayHaveReadyCopy() && !survey.mayHaveBetterVoter(HealthState.DEGRADED));
+
+    near.mode = Mode.ANSWER;
+    TestCluster.waitUntil(
+        "a1 is better",
+        () -> survey.mayHaveReadyCopy() && survey.mayHaveBetterVoter(HealthState.SLOW_WRITES));
   }
 
   @Test

@@ -39,6 +39,7 @@ final class Donor {
   private final ReplicaAccess replica;
   private final MoveDonor moveDonor;
   private final RepairCursor repairCursor;
+  private final TransferPacer pacer = new TransferPacer(System.nanoTime());
   private final Map<FrameConnection, Long> unconfirmedTransfers = new ConcurrentHashMap<>();
 
   /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
@@ -69,7 +70,8 @@ final class Donor {
       case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
       case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
       case HOT_KEYS_REQUEST ->
-          HotKeyTransfer.sendKeys(rowStore, new RowSender(connection, replica, FrameType.HOT_KEYS));
+          HotKeyTransfer.sendKeys(
+              rowStore, new RowSender(connection, replica, FrameType.HOT_KEYS, pacer));
       case MOVE_MESSAGE -> moveDonor.receiveMessage(payload);
       case CHANGES_REQUEST -> moveDonor.sendChanges(payload, connection);
       case SIZE_REQUEST -> sendSizes(payload, connection);
@@ -106,9 +108,11 @@ final class Donor {
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
       moveDonor.requireDonor(moveEpoch, lossSequence);
     }
+    long storeBytes = rowStore.getDatabase().getUncompressedBytes();
+    pacer.setStoreBytes(storeBytes);
     connection.sendNumbers(
         FrameType.SIZE,
-        rowStore.getDatabase().getUncompressedBytes(),
+        storeBytes,
         rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)),
         attempt);
   }
@@ -134,6 +138,7 @@ final class Donor {
     long requiredClock = Math.max(readerClock, importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
     long storeBytes = database.getUncompressedBytes();
+    pacer.setStoreBytes(storeBytes);
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
     if (acceptsFasterSnapshot && replay.getBytesAfter(startClock) > maxReplayBytes) {
       long clock = Math.min(replay.findClockWithin(maxReplayBytes), log.getInstalledThrough());
@@ -151,7 +156,7 @@ final class Donor {
       return;
     }
     connection.sendNumbers(FrameType.REPLAY_START, resumeId, replay.getBytesAfter(startClock));
-    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES, pacer);
     // These decide which of the replayed rows are obsolete, and may no longer be in the log.
     for (Entry row : getManifest().getControlRows()) {
       sender.addEntry(row);
@@ -192,7 +197,7 @@ final class Donor {
         FrameConnection.allocateFrame(Long.BYTES + encoded.length)
             .putLong(visibleThrough)
             .put(encoded));
-    RowSender sender = new RowSender(connection, replica, FrameType.ROWS);
+    RowSender sender = new RowSender(connection, replica, FrameType.ROWS, pacer);
     long[] rowCount = {0};
     rowStore
         .getScanner()
@@ -266,7 +271,7 @@ final class Donor {
     while (request.hasRemaining()) {
       peerVersions.put(request.getLong(), request.getLong());
     }
-    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES, pacer);
     sender.setCompletedClock(log.getInstalledThrough());
     visitRange(
         range,

@@ -56,7 +56,8 @@ final class MoveDonor {
     connection.sendNumbers(FrameType.CHANGES_START, finalAttempt);
     // The snapshot can lack the tombstone above a logged entry up to this bound.
     long purgeBound = replica.getPurgeBound();
-    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    // A move's changes must keep up with the writes, and its handoff waits for them.
+    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES, /* pacer= */ null);
     LogPosition[] reached = {
       resumed.logId() == logId && resumed.clock() > sinceClock
           ? resumed

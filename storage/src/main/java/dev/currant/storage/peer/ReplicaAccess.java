@@ -23,6 +23,11 @@ public interface ReplicaAccess {
   /** While this is true, bulk transfers to peers run at a fraction of their speed. */
   boolean isReadLatencyHigh();
 
+  /** See {@code Replica.hasCongestedLink}. */
+  default boolean hasCongestedLink() {
+    return false;
+  }
+
   /** Passes the arguments to {@code Replica.repairRows} on the replica thread. */
   void repairRows(List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted);
 

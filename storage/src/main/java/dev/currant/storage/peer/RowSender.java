@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** Packs rows into frames, and paces them by the donor's read latency. One thread owns it. */
+/** Packs rows into frames, and paces them by the donor's links and reads. One thread owns it. */
 final class RowSender {
   private static final int FRAME_BYTES = 128 << 10;
+  private static final int MIN_FRAME_BYTES = 16 << 10;
 
   /** A transfer never stops altogether, or a busy donor could never restore redundancy. */
   private static final long PACING_PAUSE_NANOS = 4_000_000;
@@ -17,12 +19,21 @@ final class RowSender {
   private final FrameConnection connection;
   private final ReplicaAccess replica;
   private final FrameType type;
+  private final @Nullable TransferPacer pacer;
   private ByteBuffer frame = FrameConnection.allocateFrame(FRAME_BYTES);
   private final int payloadStart = frame.position();
   private final int rowsStart;
   private long completedClock;
+  private int fullFrameBytes;
 
-  RowSender(FrameConnection connection, ReplicaAccess replica, FrameType type) {
+  /** Without a {@code pacer}, the rows do not yield to other packets. */
+  RowSender(
+      FrameConnection connection,
+      ReplicaAccess replica,
+      FrameType type,
+      @Nullable TransferPacer pacer) {
+    this.pacer = pacer;
+    this.fullFrameBytes = pacer == null ? FRAME_BYTES : MIN_FRAME_BYTES;
     this.connection = connection;
     this.replica = replica;
     this.type = type;
@@ -32,7 +43,7 @@ final class RowSender {
 
   /** Returns the buffer to which the caller writes one row of {@code sizeBytes}. */
   ByteBuffer reserveRow(int sizeBytes) throws IOException {
-    if (frame.position() + sizeBytes > FRAME_BYTES) {
+    if (frame.position() + sizeBytes > fullFrameBytes) {
       sendRows();
     }
     if (frame.remaining() < sizeBytes) {
@@ -69,6 +80,11 @@ final class RowSender {
   private void sendRows() throws IOException {
     if (frame.position() == rowsStart) {
       return;
+    }
+    if (pacer != null) {
+      LockSupport.parkNanos(
+          pacer.reserveBytes(frame.position(), replica.hasCongestedLink(), System.nanoTime()));
+      fullFrameBytes = Math.clamp(pacer.getBurstBytes(), MIN_FRAME_BYTES, FRAME_BYTES);
     }
     frame.putLong(payloadStart, replica.getClock());
     if (type == FrameType.ENTRIES) {

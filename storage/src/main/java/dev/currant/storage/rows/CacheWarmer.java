@@ -74,6 +74,10 @@ final class CacheWarmer {
     return runningThreadCount.get() > 0;
   }
 
+  long getPassStartNanos() {
+    return passStartNanos;
+  }
+
   boolean isWarmingWithin(long maxAgeNanos) {
     return isWarming() && System.nanoTime() - passStartNanos < maxAgeNanos;
   }
@@ -87,6 +91,7 @@ final class CacheWarmer {
           loader.loadRow(
               key,
               new Row(),
+              Long.MAX_VALUE,
               row -> {
                 int valueLength = row == null ? 0 : row.valueLength;
                 loadedBytes.addAndGet(ROW_OVERHEAD_BYTES + key.length + valueLength);

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /** A queue that serves its clients round-robin, and each client's items in order. Thread-safe. */
 final class FairQueue<T> {
@@ -13,12 +14,15 @@ final class FairQueue<T> {
     itemsByClient.computeIfAbsent(clientId, _ -> new ArrayDeque<>(1)).add(item);
   }
 
-  /** The queue must not be empty. */
-  synchronized T removeNextItem() {
-    Map.Entry<Long, ArrayDeque<T>> first = itemsByClient.pollFirstEntry();
-    if (first.getValue().size() > 1) {
-      itemsByClient.put(first.getKey(), first.getValue());
+  /** The queue must not be empty. An item that {@code isExpired} does not end its client's turn. */
+  synchronized T removeNextItem(Predicate<T> isExpired) {
+    Map.Entry<Long, ArrayDeque<T>> first = itemsByClient.firstEntry();
+    T item = first.getValue().remove();
+    if (first.getValue().isEmpty()) {
+      itemsByClient.remove(first.getKey());
+    } else if (!isExpired.test(item)) {
+      itemsByClient.putLast(first.getKey(), first.getValue());
     }
-    return first.getValue().remove();
+    return item;
   }
 }

@@ -6,55 +6,42 @@ import dev.currant.core.spi.Row;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.cache.RowCache;
 import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves cache misses on a bounded pool of threads. Thread-safe. */
+/** Serves cache misses on the threads of a {@link LoadQueue}. Thread-safe. */
 final class RowLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
-  /** The threads wait for the disk, so their number is its queue depth, whatever the core count. */
-  private static final int THREAD_COUNT = 16;
-
-  private static final int MAX_QUEUED_LOADS = 32_768;
-
   private interface Load<T> {
-    T readRow() throws IOException;
+    @Nullable T readRow() throws IOException;
   }
+
+  final LoadQueue queue = new LoadQueue(System::nanoTime);
 
   private final RowCache cache;
   private final UnwrittenRows unwrittenRows;
   private final RowDatabase database;
-  private final ThreadPoolExecutor executor;
-  private final FairQueue<Runnable> loads = new FairQueue<>();
   private final LongAdder diskReadCount = new LongAdder();
 
   RowLoader(RowCache cache, UnwrittenRows unwrittenRows, RowDatabase database) {
     this.cache = cache;
     this.unwrittenRows = unwrittenRows;
     this.database = database;
-
-    executor =
-        new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("currant-loader-", 0).factory(),
-            (load, _) -> load.run());
-    // A cold cache needs them all at once, and an I/O thread would otherwise create them.
-    executor.prestartAllCoreThreads();
   }
 
-  void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
-    submitLoad(target.clientId, () -> readRow(key, target), callback);
+  /** A load that the queue refuses still succeeds if another one has cached its row meanwhile. */
+  void loadRow(byte[] key, Row target, long maxWaitNanos, Consumer<@Nullable Row> callback) {
+    queue.submitLoad(
+        target.clientId,
+        maxWaitNanos,
+        () -> callback.accept(tryLoad(() -> readRow(key, target))),
+        () ->
+            callback.accept(
+                tryLoad(() -> cache.readRow(key, 0, key.length, target) ? target : null)));
   }
 
   /** Reads the database alone, and leaves the cache unchanged. */
@@ -76,12 +63,11 @@ final class RowLoader implements AutoCloseable {
   }
 
   private <T> void submitLoad(long clientId, Load<T> load, Consumer<@Nullable T> callback) {
-    if (executor.getQueue().size() >= MAX_QUEUED_LOADS) {
-      callback.accept(null);
-      return;
-    }
-    loads.addItem(clientId, () -> callback.accept(tryLoad(load)));
-    executor.execute(() -> loads.removeNextItem().run());
+    queue.submitLoad(
+        clientId,
+        Long.MAX_VALUE,
+        () -> callback.accept(tryLoad(load)),
+        () -> callback.accept(null));
   }
 
   long getDiskReadCount() {
@@ -91,12 +77,12 @@ final class RowLoader implements AutoCloseable {
   /** Queued and later loads fail. */
   @Override
   public void close() {
-    executor.shutdown();
+    queue.close();
   }
 
   private <T> @Nullable T tryLoad(Load<T> load) {
     try {
-      return executor.isShutdown() ? null : load.readRow();
+      return queue.isClosed() ? null : load.readRow();
     } catch (IOException error) {
       LOG.debug("A row load failed; the database has reported the cause", error);
       return null;

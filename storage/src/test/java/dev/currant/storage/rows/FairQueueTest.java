@@ -11,7 +11,15 @@ class FairQueueTest {
     FairQueue<String> queue = new FairQueue<>();
     Stream.of("a1", "a2", "a3", "b1", "b2", "c1")
         .forEach(item -> queue.addItem(item.charAt(0), item));
-    assertThat(Stream.generate(queue::removeNextItem).limit(6))
+    assertThat(Stream.generate(() -> queue.removeNextItem(_ -> false)).limit(6))
         .containsExactly("a1", "b1", "c1", "a2", "b2", "a3");
+  }
+
+  @Test
+  void expiredItemsDoNotEndTheirClientsTurn() {
+    FairQueue<String> queue = new FairQueue<>();
+    Stream.of("a-", "a-", "a1", "a2", "b1").forEach(item -> queue.addItem(item.charAt(0), item));
+    assertThat(Stream.generate(() -> queue.removeNextItem(item -> item.endsWith("-"))).limit(5))
+        .containsExactly("a-", "a-", "a1", "b1", "a2");
   }
 }

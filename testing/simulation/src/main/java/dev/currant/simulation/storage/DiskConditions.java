@@ -10,6 +10,9 @@ public final class DiskConditions {
   /** While positive, the row store reports a backlog and half of its loads fail. */
   public int overloadCount;
 
+  /** What the row store reports about its cache. Loads are no slower for it. */
+  public boolean isOverloadedDuringFill;
+
   public boolean isNormal() {
     return throttleNanos == 0 && overloadCount == 0;
   }

@@ -110,6 +110,11 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
+  public boolean isOverloadedDuringFill() {
+    return conditions.isOverloadedDuringFill;
+  }
+
+  @Override
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(keyBuffer, keyOffset);

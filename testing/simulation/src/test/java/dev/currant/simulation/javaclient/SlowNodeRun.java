@@ -18,6 +18,7 @@ import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerMachine;
 import dev.currant.simulation.server.ServerWorkload;
+import dev.currant.simulation.storage.DiskConditions;
 import dev.currant.simulation.storage.KeySpace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +91,9 @@ final class SlowNodeRun implements ServerWorkload {
 
   /** Whether a new connection sends a {@code SCAN} about once a second. */
   boolean sendsScans;
+
+  /** The members of shard 0 whose disks cannot serve their cold caches once the traffic starts. */
+  List<Integer> coldMemberIds = List.of();
 
   long measuredEndNanos = TRAFFIC_END_NANOS;
   double hotKeyReadShare = 0.1;
@@ -187,6 +191,12 @@ final class SlowNodeRun implements ServerWorkload {
   public void scheduleTraffic() {
     context.events().scheduleAt(SECOND, this::connectClient);
     context.events().scheduleAt(TRAFFIC_START_NANOS, this::sendRequests);
+    for (int memberId : coldMemberIds) {
+      DiskConditions disk =
+          cluster.getReplicas().getShards().getFirst().getNode(memberId).getDiskConditions();
+      context.events().scheduleAt(TRAFFIC_START_NANOS, () -> disk.isOverloadedDuringFill = true);
+      context.events().scheduleAt(TRAFFIC_END_NANOS, () -> disk.isOverloadedDuringFill = false);
+    }
   }
 
   private void connectClient() {

@@ -9,6 +9,7 @@ import dev.currant.simulation.javaclient.SlowNodeRun.Impairment;
 import dev.currant.simulation.javaclient.SlowNodeRun.Route;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -173,6 +174,26 @@ final class SlowNodeTest {
     runWithoutFailedReads(run);
 
     assertThat(run.reads.computePercentileMillis(99)).isLessThan(limitMillis);
+    assertThat(run.hotKeyValues).isSorted();
+  }
+
+  /** Bugs 1461 and 1462. Voter 1 is 12 ms from voter 0, and voter 2 is 70 ms from it. */
+  @ParameterizedTest
+  @CsvSource({
+    "VOTER, 1, 12, 22",
+    "VOTER, 2, 70, 80",
+    "VOTER, 3, 0, 10",
+    "JAVA_CLIENT, 1, 12, 22",
+    "JAVA_CLIENT, 3, 0, 10"
+  })
+  void readsLeaveADegradedVoterOnlyForAReadyOne(
+      Route route, int coldVoterCount, double minMedianMillis, double maxMedianMillis) {
+    SlowNodeRun run = new SlowNodeRun(1, route, Impairment.NONE, 0, /* hasReadReplicas= */ false);
+    run.coldMemberIds = IntStream.range(0, coldVoterCount).boxed().toList();
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(50)).isBetween(minMedianMillis, maxMedianMillis);
     assertThat(run.hotKeyValues).isSorted();
   }
 

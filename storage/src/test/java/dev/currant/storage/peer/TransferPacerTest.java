@@ -1,0 +1,87 @@
+package dev.currant.storage.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bug 1461. A sender with unlimited rows shares a link with other traffic, in virtual time. */
+class TransferPacerTest {
+  /** The round trip of the link. */
+  private static final int SIGNAL_DELAY_MILLIS = 70;
+
+  private final TransferPacer pacer = new TransferPacer(0);
+
+  /** By millisecond. */
+  private final List<Double> queueMillis = new ArrayList<>(List.of(0.0));
+
+  private double linkBytesPerSecond = 1e9;
+  private double otherBytesPerSecond;
+  private boolean isAlwaysCongested;
+  private long sendNanos;
+  private int frameBytes;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {12.5e6, 125e6, 1250e6})
+  void usesMostOfTheSpareCapacityWithAShortQueue(double capacity) {
+    linkBytesPerSecond = capacity;
+    otherBytesPerSecond = capacity * 2 / 3;
+    measureRate(10);
+
+    assertThat(measureRate(60)).isGreaterThan(0.75 * capacity / 3);
+    assertThat(queueMillis.subList(10_000, 70_000)).allMatch(millis -> millis < 15);
+  }
+
+  @Test
+  void yieldsToGrowingTrafficAndRecoversAfterIt() {
+    linkBytesPerSecond = 125e6;
+    measureRate(10);
+    otherBytesPerSecond = 100e6;
+    measureRate(5);
+
+    assertThat(measureRate(10)).isLessThan(25e6);
+    assertThat(queueMillis.getLast()).isLessThan(15);
+
+    otherBytesPerSecond = 0;
+    measureRate(5);
+    assertThat(measureRate(10)).isGreaterThan(90e6);
+  }
+
+  @Test
+  void snapshotEndsWithinAnHourUnderPermanentCongestion() {
+    pacer.setStoreBytes(36_000_000_000L);
+    isAlwaysCongested = true;
+
+    assertThat(measureRate(10)).isBetween(9.9e6, 10.1e6);
+  }
+
+  /** Returns the transfer's bytes per second. */
+  private double measureRate(int durationSeconds) {
+    long totalBytes = 0;
+    for (int step = 0; step < 1000 * durationSeconds; step++) {
+      long endNanos = queueMillis.size() * 1_000_000L;
+      long sentBytes = 0;
+      while (sendNanos < endNanos) {
+        sentBytes += frameBytes;
+        frameBytes = Math.clamp(pacer.getBurstBytes(), 16 << 10, 128 << 10);
+        sendNanos += Math.max(0, pacer.reserveBytes(frameBytes, isCongested(), sendNanos));
+      }
+      double addedMillis = (1000.0 * sentBytes + otherBytesPerSecond) / linkBytesPerSecond;
+      queueMillis.add(Math.max(0, queueMillis.getLast() + addedMillis - 1));
+      totalBytes += sentBytes;
+    }
+    return (double) totalBytes / durationSeconds;
+  }
+
+  /** As the replica's signal: a queue of over 4 ms for 50 ms. */
+  private boolean isCongested() {
+    int endIndex = queueMillis.size() - SIGNAL_DELAY_MILLIS;
+    return isAlwaysCongested
+        || (endIndex >= 50
+            && queueMillis.subList(endIndex - 50, endIndex).stream()
+                .allMatch(millis -> millis > 4));
+  }
+}
