@@ -13,8 +13,7 @@ final class OpenSeedTest {
   @ParameterizedTest
   @CsvSource({
     "50030557, AVAILABILITY, BUSY writes arrive faster",
-    "50004368, AVAILABILITY, an atomic update of the key overtook",
-    "50033945, UNEXPECTED_ERROR, too many reads need the disk"
+    "50004368, AVAILABILITY, an atomic update of the key overtook"
   })
   void knownIssueSeedFailsItsCheck(long seed, String checkName, String expectedText) {
     assertThat(SeedRunner.runSeed(seed, null).violations())
