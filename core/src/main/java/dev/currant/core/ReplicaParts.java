@@ -109,7 +109,8 @@ final class ReplicaParts {
     ReplicaReader reader = readers.createReader(local::executeUnlessStopped);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer, reader);
     sequencerSelector = new SequencerSelector(local, peers, commit);
-    sequencer = new Sequencer(local, peers, table, replicator, writes, sequencerSelector, reader);
+    sequencer =
+        new Sequencer(local, peers, table, commit, replicator, writes, sequencerSelector, reader);
     updates =
         new UpdateCoordinator(
             local, peers, replicator, writes, sequencerSelector, sequencer, reader);

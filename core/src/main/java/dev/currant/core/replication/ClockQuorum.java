@@ -58,18 +58,23 @@ final class ClockQuorum {
         : -peers.getQuorumValue(peer -> -pollPeerClock(peer, submitNanos, newestSubmitNanos), 0);
   }
 
-  /** Returns the lowest floor that a live peer can give a write which has none yet. */
+  /**
+   * Returns the lowest floor that a live peer can give a write which has none yet, or 0 if too few
+   * peers are live.
+   */
   long predictLowestFloor(long nowNanos) {
     long floor = local.clock.getClockAt(nowNanos);
+    int livePeerCount = 0;
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       if (status != null
           && peer.hasRecentEcho(nowNanos)
           && local.config.getRequiredPeerCount() > 0) {
         floor = Math.min(floor, status.clockAtEcho());
+        livePeerCount++;
       }
     }
-    return floor;
+    return livePeerCount < local.config.getRequiredPeerCount() ? 0 : floor;
   }
 
   /** Returns the highest stamp that is reserved. */

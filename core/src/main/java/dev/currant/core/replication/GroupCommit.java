@@ -126,7 +126,7 @@ public final class GroupCommit {
   }
 
   /** Returns whether everything that was queued before {@code clock} is on the disk. */
-  boolean isDurableThrough(long clock) {
+  public boolean isDurableThrough(long clock) {
     return durableClock >= clock;
   }
 

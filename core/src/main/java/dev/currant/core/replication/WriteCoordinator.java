@@ -129,7 +129,10 @@ public final class WriteCoordinator {
         WriteRequest.createInternal(content, nowNanos, deadlineNanos - nowNanos, callback));
   }
 
-  /** Returns {@code SequencerStatus.sentClock}. */
+  /**
+   * Returns {@code SequencerStatus.sentClock}. Later stamps lie above it, even if a late echo gives
+   * a lower floor than predicted.
+   */
   public long computeSentClock(long nowNanos) {
     long lowestFloor = clockQuorum.predictLowestFloor(nowNanos);
     if (admission.hasQueuedBulkWrites()) {
@@ -137,6 +140,7 @@ public final class WriteCoordinator {
       lowestFloor = Math.min(lowestFloor, clockQuorum.getReservedClock());
     }
     long unstampedClock = Math.min(admission.getOldestFloor(), lowestFloor - STAMP_RANGE_NANOS);
+    local.clock.skipStampsThrough(unstampedClock);
     long unsentStamp =
         Math.min(commitWait.getLowestWaitingStamp(), commitWait.getLowestUnflushedStamp());
     return Math.min(unstampedClock, unsentStamp - 1);

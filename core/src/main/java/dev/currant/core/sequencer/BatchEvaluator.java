@@ -118,6 +118,20 @@ final class BatchEvaluator {
         && !(update instanceof Update.Expire expire && expire.expiry().kind() == Expiry.Kind.KEEP);
   }
 
+  /**
+   * Returns whether {@code attempt} only has updates whose {@code IFVERSION} is below the base's
+   * version. They fail whichever earlier write may still appear.
+   */
+  boolean isOutdated(Attempt attempt) {
+    return attempt.updates.stream()
+            .allMatch(
+                update ->
+                    update instanceof Update.Replace replace
+                        && replace.expectedVersion() != Update.Replace.ANY_VERSION
+                        && replace.expectedVersion() < getBaseVersion())
+        && evaluateIfUnchanged(attempt) != null;
+  }
+
   /** Applies {@code attempts}, once. Those without an answer have been sent a failure. */
   List<Answer> applyAttempts(
       List<Attempt> attempts, long resultVersion, ReceiptTable receipts, ResultWindow window) {

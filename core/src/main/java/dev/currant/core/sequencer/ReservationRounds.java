@@ -3,6 +3,7 @@ package dev.currant.core.sequencer;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
@@ -12,11 +13,11 @@ import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.ReceiptRecord;
 import dev.currant.core.wire.ReservationRecord;
 import dev.currant.protocol.ErrorCode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Reserves a key for a batch at W voters, and then replicates the batch's result. A key has one
@@ -37,10 +38,11 @@ public final class ReservationRounds {
   private final LocalReplica local;
   private final PeerSet peers;
   private final Replicator replicator;
+  private final SequencerSelector selector;
+  private final UnflushedResults unflushedResults;
   private final KeyQueues queues;
   private final UnchangedRowReader unchangedRows;
-  private final Long2ObjectLinkedOpenHashMap<Batch> batchesByVersion =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final TreeMap<Long, Batch> batchesByVersion = new TreeMap<>();
   private final Set<Batch> unconfirmedBatches = new LinkedHashSet<>();
   private long nextCheckNanos = Times.DISTANT_PAST;
   private long resultCount;
@@ -48,12 +50,16 @@ public final class ReservationRounds {
   ReservationRounds(
       LocalReplica local,
       PeerSet peers,
+      GroupCommit commit,
       Replicator replicator,
+      SequencerSelector selector,
       KeyQueues queues,
       UnchangedRowReader unchangedRows) {
     this.local = local;
     this.peers = peers;
     this.replicator = replicator;
+    this.selector = selector;
+    this.unflushedResults = new UnflushedResults(commit);
     this.queues = queues;
     this.unchangedRows = unchangedRows;
   }
@@ -70,6 +76,15 @@ public final class ReservationRounds {
   /** Returns how many results this replica has computed. */
   public long getResultCount() {
     return resultCount;
+  }
+
+  /**
+   * Returns the lowest version whose result may still enter the streams, or {@link Long#MAX_VALUE}.
+   * A ready batch waits only behind a lower one of its key.
+   */
+  long getLowestUnsentVersion() {
+    long version = unflushedResults.getLowestVersion();
+    return batchesByVersion.isEmpty() ? version : Math.min(version, batchesByVersion.firstKey());
   }
 
   /** Ends the rounds that a timeout or a change of the peers has decided. */
@@ -96,12 +111,13 @@ public final class ReservationRounds {
               attempt.refuseIfWithdrawn() || refuseIfExpired(attempt, batch.version, nowNanos));
       if (batch.attempts.isEmpty()) {
         queues.closeBatch(batch);
-      } else if (!requiresResult(batch)) {
+      } else if (!requiresResult(batch, nowNanos)) {
         queues.closeBatch(batch);
         unchangedRows.answerAttempts(
             queue.key,
             queue.slot,
             queue.getHighestEntry().getSizeBytes(),
+            queue.takeBase(batch.version).getVersion(),
             batch.attempts,
             nowNanos);
       } else if (replicator.voterRules.tryGrantReservation(
@@ -124,12 +140,18 @@ public final class ReservationRounds {
     return isExpired;
   }
 
-  /** A needless result would raise the key's version, and so fail the next {@code IFVERSION}. */
-  private boolean requiresResult(Batch batch) {
+  /**
+   * A needless result would raise the key's version, and so fail the next {@code IFVERSION}. But
+   * only a result supersedes an earlier write that this replica has not received.
+   */
+  private boolean requiresResult(Batch batch, long nowNanos) {
+    boolean hasLowerEntries = selector.hasAllEntriesThrough(batch.version, nowNanos);
     BatchEvaluator evaluator =
         queues.createEvaluator(batch.queue, batch.queue.takeBase(batch.version), batch.version);
     for (Attempt attempt : batch.attempts) {
-      if (evaluator.evaluateIfUnchanged(attempt) == null) {
+      if (hasLowerEntries
+          ? evaluator.evaluateIfUnchanged(attempt) == null
+          : !evaluator.isOutdated(attempt)) {
         return true;
       }
     }
@@ -233,6 +255,7 @@ public final class ReservationRounds {
     peers.forEach(peer -> peer.appendRecord(receipt));
     batch.queue.confirmationRule.recordResult(batch, base.getVersion());
     resultCount++;
+    unflushedResults.addResult(batch.version, local.clock.getLastClock());
     replicator.replicateRow(
         evaluator.createResult(
             batch.version, local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)),

@@ -10,6 +10,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RowLookup;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.Entry;
@@ -95,6 +96,7 @@ public final class Sequencer {
       LocalReplica local,
       PeerSet peers,
       EntryTable table,
+      GroupCommit commit,
       Replicator replicator,
       WriteCoordinator writes,
       SequencerSelector selector,
@@ -105,9 +107,11 @@ public final class Sequencer {
     this.selector = selector;
     this.queues = new KeyQueues(local, table, new ResultWindow(local, peers));
     this.unchangedRows = new UnchangedRowReader(local, reader, queues.window, queues::addAttempt);
-    this.rounds = new ReservationRounds(local, peers, replicator, queues, unchangedRows);
+    this.rounds =
+        new ReservationRounds(local, peers, commit, replicator, selector, queues, unchangedRows);
     this.rowLookup = new RowLookup(local, Integer.MAX_VALUE);
     this.smallRowLookup = new RowLookup(local, ResultWindow.MIN_LARGE_BYTES);
+    selector.setUnsentVersionSupplier(this::getLowestUnsentVersion);
   }
 
   public void receiveAttempt(Peer sender, AttemptRecord record, long nowNanos) {
@@ -199,6 +203,12 @@ public final class Sequencer {
     readyQueues.forEach(queue -> rounds.startRound(queue, nowNanos));
   }
 
+  /** A stamped batch may still become a result. */
+  private long getLowestUnsentVersion() {
+    long version = rounds.getLowestUnsentVersion();
+    return stampedBatches.isEmpty() ? version : Math.min(version, stampedBatches.element().version);
+  }
+
   /** A voter far beyond the quorum delays no update. Its concurrent writes of the key may fail. */
   private long computeWriteWaitNanos(long nowNanos) {
     long maxRoundTripNanos =
@@ -287,7 +297,7 @@ public final class Sequencer {
     List<Attempt> changing = new ArrayList<>(batch.attempts.size());
     for (Attempt attempt : batch.attempts) {
       boolean isUnchanged = evaluator.evaluateIfUnchanged(attempt) != null;
-      if (!isUnchanged && !hasRoomForResult) {
+      if (!hasRoomForResult && !evaluator.isOutdated(attempt)) {
         attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE);
       } else if (attempt.tryChargeReplies(queues.window, evaluator.getStringBytes())) {
         (isUnchanged ? unchanged : changing).add(attempt);
@@ -295,11 +305,15 @@ public final class Sequencer {
     }
     batch.attempts.clear();
     batch.attempts.addAll(changing);
-    if (!unchanged.isEmpty() && (isCharged || hasTimeForRow(highest.getSizeBytes()))) {
-      unchangedRows.answerAttempts(
-          queue.key, queue.slot, highest.getSizeBytes(), unchanged, nowNanos);
-    } else {
+    if (!unchanged.isEmpty() && !isCharged && !hasTimeForRow(highest.getSizeBytes())) {
       unchanged.forEach(attempt -> attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE));
+      unchanged.clear();
+    }
+    // An attempt that changes nothing must still follow the earlier writes that are unconfirmed.
+    unchanged.removeIf(attempt -> !evaluator.isOutdated(attempt) && batch.attempts.add(attempt));
+    if (!unchanged.isEmpty()) {
+      unchangedRows.answerAttempts(
+          queue.key, queue.slot, highest.getSizeBytes(), Long.MAX_VALUE, unchanged, nowNanos);
     }
     if (batch.attempts.isEmpty()) {
       queues.closeBatch(batch);

@@ -8,11 +8,13 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.GroupCommit;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.SequencerStatus;
 import dev.currant.core.wire.Watermark;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +43,7 @@ public final class SequencerSelector {
     long statusSendNanos;
     long costNanos = Times.DISTANT_FUTURE;
     long sentClock;
+    boolean hasUnsentResult;
     int livePeerMask;
     long lastLiveNanos = Times.DISTANT_PAST;
   }
@@ -49,6 +52,7 @@ public final class SequencerSelector {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final List<VoterState> voters;
+  private LongSupplier unsentVersionSupplier = () -> Long.MAX_VALUE;
   private long localCostNanos = Times.DISTANT_FUTURE;
 
   public SequencerSelector(LocalReplica local, PeerSet peers, GroupCommit commit) {
@@ -80,6 +84,11 @@ public final class SequencerSelector {
     return lostPeerMask;
   }
 
+  /** {@code supplier} returns the lowest version whose result may still enter the streams. */
+  void setUnsentVersionSupplier(LongSupplier supplier) {
+    unsentVersionSupplier = supplier;
+  }
+
   public SequencerStatus createStatus(long sentClock, long nowNanos) {
     long roundTripsNanos = 0;
     int livePeerMask = 0;
@@ -97,7 +106,14 @@ public final class SequencerSelector {
         > MIN_COST_CHANGE_NANOS + roundTripsNanos / COST_CHANGES_PER_ROUND_TRIP) {
       localCostNanos = penaltyNanos + roundTripsNanos;
     }
-    return new SequencerStatus(nowNanos, localCostNanos, livePeerMask, sentClock);
+    long unsentVersion = unsentVersionSupplier.getAsLong();
+    // A lower clock says the same without the flag, but delays all batches of a second sequencer.
+    long clock =
+        local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+            ? sentClock
+            : Math.min(sentClock, unsentVersion - 1);
+    return new SequencerStatus(
+        nowNanos, localCostNanos, livePeerMask, clock, unsentVersion <= clock);
   }
 
   /**
@@ -159,6 +175,21 @@ public final class SequencerSelector {
     return clock;
   }
 
+  /**
+   * Returns whether this replica has every write and result of all peers up to {@code version}. A
+   * peer that is not live may have logged one that it never sent.
+   */
+  boolean hasAllEntriesThrough(long version, long nowNanos) {
+    for (Peer peer : peers) {
+      VoterState voter = voters.get(peer.index);
+      adoptReachedReports(peer, voter);
+      if (!isLive(peer, nowNanos) || voter.sentClock < version || voter.hasUnsentResult) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static boolean isLive(Peer peer, long nowNanos) {
     return peer.hasRecentEcho(nowNanos)
         && peer.getTrustedWatermark() != null
@@ -170,7 +201,9 @@ public final class SequencerSelector {
     while (watermark != null
         && !voter.reports.isEmpty()
         && voter.reports.element().sendNanos() <= watermark.sendNanos()) {
-      voter.sentClock = voter.reports.remove().sentClock();
+      SequencerStatus report = voter.reports.remove();
+      voter.sentClock = report.sentClock();
+      voter.hasUnsentResult = report.hasUnsentResult();
     }
   }
 }

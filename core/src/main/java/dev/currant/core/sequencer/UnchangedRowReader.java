@@ -27,7 +27,7 @@ final class UnchangedRowReader {
   private final RequestOptions options = new RequestOptions();
   private long readBytes;
 
-  /** {@code changeConsumer} gets the attempts that would change the row after all. */
+  /** {@code changeConsumer} gets the attempts that the row does not decide after all. */
   UnchangedRowReader(
       LocalReplica local,
       ReplicaReader reader,
@@ -48,8 +48,16 @@ final class UnchangedRowReader {
     return readBytes;
   }
 
-  void answerAttempts(byte[] key, int slot, int rowBytes, List<Attempt> attempts, long nowNanos) {
-    Read read = new Read(key, slot, rowBytes, attempts);
+  /**
+   * Starts the read for {@code attempts}.
+   *
+   * @param baseVersion the highest entry that an earlier write can have left, or {@link
+   *     Long#MAX_VALUE} if unknown. A lower row answers only {@link BatchEvaluator#isOutdated}
+   *     attempts.
+   */
+  void answerAttempts(
+      byte[] key, int slot, int rowBytes, long baseVersion, List<Attempt> attempts, long nowNanos) {
+    Read read = new Read(key, slot, rowBytes, baseVersion, attempts);
     readBytes += rowBytes;
     options.timeoutNanos = read.deadlineNanos - nowNanos;
     reader.beginPipeline();
@@ -60,13 +68,15 @@ final class UnchangedRowReader {
     private final byte[] key;
     private final int slot;
     private final int rowBytes;
+    private final long baseVersion;
     private final List<Attempt> attempts;
     private final long deadlineNanos;
 
-    Read(byte[] key, int slot, int rowBytes, List<Attempt> attempts) {
+    Read(byte[] key, int slot, int rowBytes, long baseVersion, List<Attempt> attempts) {
       this.key = key;
       this.slot = slot;
       this.rowBytes = rowBytes;
+      this.baseVersion = baseVersion;
       this.attempts = attempts;
       this.deadlineNanos = Attempt.findLastDeadline(attempts);
     }
@@ -102,7 +112,7 @@ final class UnchangedRowReader {
               HashIndex::new);
       for (Attempt attempt : attempts) {
         List<UpdateReply> replies = evaluator.evaluateIfUnchanged(attempt);
-        if (replies == null) {
+        if (replies == null || (row.getVersion() < baseVersion && !evaluator.isOutdated(attempt))) {
           changeConsumer.accept(attempt);
         } else if (attempt.tryChargeReplies(window, evaluator.getStringBytes())) {
           attempt.sendReplies(

@@ -6,11 +6,11 @@
  * <ol>
  *   <li>The voter that gets a group of updates sends an <em>attempt</em> to the sequencer ({@code
  *       UpdateCoordinator}, {@code SequencerSelector}).
- *   <li>An attempt that would change nothing is answered from a quorum read ({@code
- *       UnchangedRowReader}).
- *   <li>The others get a version as a write does. The sequencer then waits until the live voters
- *       have sent their lower writes, which only spares those an {@code UNKNOWN}.
- *   <li>It reserves the key for that version at W voters ({@code Sequencer}).
+ *   <li>A key's attempts get a version as a write does. The sequencer then waits until the live
+ *       voters have sent their lower writes, which spares those an {@code UNKNOWN}.
+ *   <li>If all voters have, attempts that change nothing are answered from a quorum read ({@code
+ *       UnchangedRowReader}). So is an outdated {@code IFVERSION}, without a version or a wait.
+ *   <li>Otherwise it reserves the key for that version at W voters ({@code Sequencer}).
  *   <li>It checks that the forwarding voters still await their attempts ({@code ConfirmationRule}).
  *   <li>It evaluates the batch once, on the highest lower entry, and replicates the result ({@code
  *       BatchEvaluator}). All replies wait for its acknowledgement ({@code ResultReplies}).

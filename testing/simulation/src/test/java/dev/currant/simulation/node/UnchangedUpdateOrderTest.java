@@ -1,0 +1,162 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.node.ScriptedCounter.SEQUENCER_INDEX;
+import static dev.currant.simulation.node.ScriptedCounter.formatValue;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Expiry;
+import dev.currant.core.update.KeyState;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Bug 1503: a write that only one voter has logged must not appear after a later update that
+ * changed nothing. The key starts at 0, and the write sets it to 5.
+ */
+class UnchangedUpdateOrderTest {
+  private static final long WRITTEN_VALUE = 5;
+
+  enum Fault {
+    STALLED_FLUSH,
+    CRASH,
+    CUT
+  }
+
+  /** Each changes nothing at 0, and something at 5. */
+  enum LaterUpdate {
+    DELETE_IF_EQUAL,
+    DECREMENT
+  }
+
+  private final ScriptedCounter counter = ScriptedCounter.startShard(new Scenario(1, 3, 2));
+  private final ScriptedShard shard = counter.shard();
+
+  @ParameterizedTest
+  @CsvSource({
+    "STALLED_FLUSH, 0, DELETE_IF_EQUAL", "STALLED_FLUSH, 1, DECREMENT",
+        "STALLED_FLUSH, 2, DECREMENT",
+    "CRASH, 0, DECREMENT", "CRASH, 1, DELETE_IF_EQUAL", "CRASH, 2, DELETE_IF_EQUAL",
+    "CUT, 0, DELETE_IF_EQUAL", "CUT, 1, DECREMENT", "CUT, 2, DELETE_IF_EQUAL"
+  })
+  void unconfirmedWriteNeverAppearsAfterTheUpdate(
+      Fault fault, int coordinatorIndex, LaterUpdate laterUpdate) {
+    shard.awaitSuccess(counter.startSet(0, 0));
+    shard.runFor(20);
+    CompletableFuture<Long> write =
+        shard.startWrite(coordinatorIndex, 0, formatValue(WRITTEN_VALUE), new RequestOptions());
+    // The write is logged after a round trip to the nearest voter.
+    shard.runFor(coordinatorIndex == 2 ? 60 : 10);
+    delayNextFlush(fault, coordinatorIndex);
+    shard.runStepwiseUntil(() -> shard.getPendingCount(coordinatorIndex) > 0);
+
+    injectFault(fault, coordinatorIndex, write);
+
+    assertWriteIsSuperseded(coordinatorIndex, laterUpdate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STALLED_FLUSH", "CRASH", "CUT"})
+  void unconfirmedResultNeverAppearsAfterTheUpdate(Fault fault) {
+    shard.awaitSuccess(counter.startSet(0, 0));
+    CompletableFuture<UpdateReply> increment =
+        counter.startIncrement(SEQUENCER_INDEX, WRITTEN_VALUE, new RequestOptions());
+    shard.runUntil(() -> counter.getStatusNumber(0, "key_reservations") > 0);
+    delayNextFlush(fault, SEQUENCER_INDEX);
+    shard.runStepwiseUntil(() -> counter.getStatusNumber(SEQUENCER_INDEX, "update_results") > 0);
+
+    injectFault(fault, SEQUENCER_INDEX, increment);
+
+    assertWriteIsSuperseded(SEQUENCER_INDEX, LaterUpdate.DELETE_IF_EQUAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void healthyShardStoresNoResult(int nodeIndex) {
+    long version = shard.awaitSuccess(counter.startSet(0, 0));
+    shard.runFor(2000);
+
+    for (LaterUpdate update : LaterUpdate.values()) {
+      assertThat(runUpdate(nodeIndex, createUpdate(update)).version()).isEqualTo(version);
+    }
+    assertThat(counter.getStatusNumber(SEQUENCER_INDEX, "update_results")).isZero();
+  }
+
+  /** Otherwise the losers of a compare-and-set would fail each other's next attempts for ever. */
+  @Test
+  void outdatedVersionStoresNoResultWhileAVoterIsDown() {
+    long version = shard.awaitSuccess(counter.startSet(0, 0));
+    shard.killNode(2, /* downMillis= */ 10_000);
+    shard.runFor(1000);
+
+    assertThat(runUpdate(0, createCompareAndSet(version - 1)).status())
+        .isEqualTo(UpdateReply.Status.VERSION_MISMATCH);
+    assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isTrue();
+  }
+
+  private void delayNextFlush(Fault fault, int nodeIndex) {
+    if (fault == Fault.STALLED_FLUSH) {
+      shard.getNode(nodeIndex).getDiskConditions().throttleNanos = 4 * SECOND;
+    }
+  }
+
+  /** Keeps the entry that {@code nodeIndex} has just queued for its log from the other voters. */
+  private void injectFault(Fault fault, int nodeIndex, CompletableFuture<?> write) {
+    if (fault != Fault.STALLED_FLUSH) {
+      shard.changeLinksFrom(nodeIndex, link -> link.cutCount++);
+    }
+    if (fault == Fault.CRASH) {
+      shard.runFor(20);
+      shard.killNode(nodeIndex, /* downMillis= */ 4000);
+      shard.runFor(500);
+    } else {
+      shard.runUntil(write::isDone);
+      assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+    }
+  }
+
+  private void assertWriteIsSuperseded(int faultyIndex, LaterUpdate laterUpdate) {
+    int healthyIndex = (faultyIndex + 1) % 3;
+    assertThat(runUpdate(healthyIndex, createUpdate(laterUpdate)).isApplied()).isFalse();
+
+    shard.getNode(faultyIndex).getDiskConditions().throttleNanos = 0;
+    shard.changeLinksFrom(faultyIndex, link -> link.cutCount = 0);
+    shard.runFor(6000);
+    shard.runUntilServing();
+    assertThat(counter.readValue(faultyIndex)).isZero();
+  }
+
+  private UpdateReply runUpdate(int nodeIndex, Update update) {
+    return shard
+        .awaitSuccess(counter.startUpdates(nodeIndex, List.of(update), new RequestOptions()))
+        .getFirst();
+  }
+
+  private static Update createUpdate(LaterUpdate update) {
+    return switch (update) {
+      case DELETE_IF_EQUAL ->
+          new Update.Replace(
+              null, Update.Condition.EQUAL, formatValue(WRITTEN_VALUE), false, Expiry.NONE);
+      case DECREMENT -> ScriptedCounter.createIncrement(-1);
+    };
+  }
+
+  private static Update createCompareAndSet(long version) {
+    return new Update.Replace(
+        formatValue(1),
+        Update.Condition.ALWAYS,
+        null,
+        false,
+        Expiry.NONE,
+        version,
+        KeyState.NO_SEQUENCE);
+  }
+}
