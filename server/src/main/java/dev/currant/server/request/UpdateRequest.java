@@ -10,6 +10,7 @@ import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.io.UpdateValues;
 import dev.currant.server.resp.RespWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A command that updates one key atomically. */
@@ -59,9 +60,14 @@ public final class UpdateRequest extends KeyRequest {
     return false;
   }
 
-  /** Thread-safe. */
-  boolean hasRoomForValue() {
-    return values.hasRoomForUpdate();
+  /** Returns whether the group that this update leads may start. Thread-safe during an attempt. */
+  boolean hasRoomForReplies() {
+    return values.hasRoomForUpdate()
+        || getGroup().copyUpdates().stream().noneMatch(Update::returnsValue);
+  }
+
+  private UpdateGroup getGroup() {
+    return Objects.requireNonNull(operations.getFirst().group);
   }
 
   /** {@code outcome} is that of the whole group, whose consecutive replies may share a value. */

@@ -4,6 +4,7 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
+import dev.currant.core.sequencer.UpdateCoordinator;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.protocol.ErrorCode;
@@ -177,6 +178,11 @@ final class WriteRouter {
       rejectWrite(write, write.refusal == null ? shard.describeRefusal(write.slot) : write.refusal);
       return;
     }
+    if (!hasRoomForReplies(write)) {
+      finishAttempt(
+          write, Outcome.createFailure(ErrorCode.BUSY, UpdateCoordinator.UNREAD_VALUES_MESSAGE));
+      return;
+    }
     inheritWriteFence(shardIndex, write.slot);
     remoteCalls.forwardOperation(
         shardIndex,
@@ -187,6 +193,11 @@ final class WriteRouter {
           }
           finishAttempt(write, outcome);
         });
+  }
+
+  /** Thread-safe during an attempt. */
+  private static boolean hasRoomForReplies(Operation write) {
+    return !(write.request instanceof UpdateRequest request) || request.hasRoomForReplies();
   }
 
   /** Orders the writes of a moved slot after those that were abandoned at its previous owner. */
@@ -286,6 +297,11 @@ final class WriteRouter {
       this.outcomeFactory = outcomeFactory;
       this.write = write;
       this.replica = replica;
+    }
+
+    @Override
+    public boolean hasRoomForValue() {
+      return hasRoomForReplies(write);
     }
 
     @Override
