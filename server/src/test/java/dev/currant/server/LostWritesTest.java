@@ -63,6 +63,24 @@ class LostWritesTest {
   }
 
   @Test
+  void changesCursorExpiresAtAForcedRecovery() throws Exception {
+    String earlierCursor = (String) TestClient.castList(readChanges("NOW")).getFirst();
+    loseBothCopiesOfAWrite();
+    forceRecovery("a0");
+    writeValue("a0", "later");
+
+    assertThat(readChanges(earlierCursor)).asString().contains("the cursor has expired");
+    String laterCursor = (String) TestClient.castList(readChanges("NOW")).getFirst();
+    assertThat(readChanges(laterCursor)).isInstanceOf(List.class);
+  }
+
+  private Object readChanges(String cursor) throws Exception {
+    try (TestClient client = cluster.connectTo("b0")) {
+      return client.runCommand("CHANGES", cursor, "DEADLINE", "20000");
+    }
+  }
+
+  @Test
   void lossOfTwoDisksRebuildsTheReadReplica() throws Exception {
     loseBothCopiesOfAWrite();
     DurableFiles.deleteDirectory(directory.resolve("c0"));

@@ -12,6 +12,7 @@ import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.ChangePosition;
+import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The removal of tombstones, and the ways in which a deleted row could return afterwards. */
 class PurgeTest {
@@ -198,6 +201,35 @@ class PurgeTest {
 
     assertThat(node.purgeState).isEqualTo(state);
     assertThat(node.storage.getRecoveredState().diskComplete()).isFalse();
+  }
+
+  /** Without the state, the first packet of an intact voter makes the node discard its rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stateOfTheLogIsForgottenWithRowsFromBeforeThePurge(boolean isDamaged) throws IOException {
+    node.purgeState = PurgeState.NONE.replaceIdentity(Generation.UPGRADED_IDENTITY);
+    node.saveKeys(0, 100, 10);
+    node.close();
+    Path olderRows = root.resolve("older");
+    TestNode.copyDirectory(node.dataDirectory.resolve("rows"), olderRows);
+    // The later log then does not reach back to the older rows.
+    DurableFiles.deleteDirectory(node.dataDirectory.resolve("log"));
+    node.openStorage();
+    deleteKeys(0, 100);
+    purgeTombstones(node, createState(), 100);
+    node.close();
+    if (isDamaged) {
+      Files.writeString(node.dataDirectory.resolve("rows/CURRENT"), "damaged");
+    } else {
+      TestNode.copyDirectory(olderRows, node.dataDirectory.resolve("rows"));
+    }
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      node.openStorage();
+      assertThat(node.purgeState)
+          .isEqualTo(PurgeState.NONE.replaceIdentity(Generation.UPGRADED_IDENTITY));
+      node.close();
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.currant.core.move.SlotMove;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.ControlEntries;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.time.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -172,13 +173,14 @@ final class SourceRole implements MoveRole {
           move.slots(), nowNanos + local.clock.getShardOffsetNanos())) {
         return null;
       }
+      PurgeState purgeState = local.purgeBound.getState();
       MoveState withPurges =
           state
               .replaceLossSequence(lossSequence)
               .addPurges(
                   new PurgeHistory(
                       local.purgeBound.getCommittedBound(),
-                      local.purgeBound.getState().readerClock()));
+                      Math.max(purgeState.readerClock(), purgeState.generation().getLossClock())));
       return proposeOutcome(withPurges, local.clock.advanceClock(nowNanos, 0), nowNanos);
     }
     return sealedNanos > timeoutNanos || finalRows.isBlocked(nowNanos)

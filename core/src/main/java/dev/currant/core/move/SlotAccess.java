@@ -46,7 +46,7 @@ public interface SlotAccess {
 
   /**
    * Returns a clock by which every delete that an earlier owner of {@code slot} purged was
-   * committed, or 0.
+   * committed, and every row that it lost was gone, or 0.
    */
   long getInheritedReaderClock(int slot);
 

@@ -46,6 +46,14 @@ public record Generation(long identity, LossRecord loss) {
     return identity != UPGRADED_IDENTITY && loss.keptClock() == 0 ? loss.cutoffClock() : 0;
   }
 
+  /**
+   * Returns the clock of the last loss, or 0. A reader of changes from before it may hold lost
+   * rows, for which no tombstone follows.
+   */
+  public long getLossClock() {
+    return loss.keptClock() == 0 ? getErasureClock() : loss.cutoffClock();
+  }
+
   /** Between identities this order depends on wall clocks, so it alone must discard no data. */
   public boolean isAfter(Generation other) {
     return identity == other.identity

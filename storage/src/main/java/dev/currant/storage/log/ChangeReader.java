@@ -60,7 +60,7 @@ public final class ChangeReader {
     }
     PurgeState state = source.getPurgeState();
     if (start.sinceClock() < Math.max(floorClock, state.bound())
-        || start.sinceClock() < state.generation().getErasureClock()) {
+        || start.sinceClock() < state.generation().getLossClock()) {
       return null;
     }
     start = cursor.findPosition(logId);
@@ -87,7 +87,7 @@ public final class ChangeReader {
   public boolean mayLackDeletesAfter(ChangePosition position) {
     PurgeState state = source.getPurgeState();
     return position.sinceClock() < Math.max(state.bound(), state.readerClock())
-        || position.sinceClock() < state.generation().getErasureClock();
+        || position.sinceClock() < state.generation().getLossClock();
   }
 
   /** Returns a clock by which the rows include every committed entry. */

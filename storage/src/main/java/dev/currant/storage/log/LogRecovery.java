@@ -194,6 +194,15 @@ public final class LogRecovery {
       purgeState = purgeState.replaceIdentity(Generation.UPGRADED_IDENTITY);
     }
     generations.writeGeneration(purgeState.generation(), hasShardData);
+    if (damage != null && visibleThrough < purgeState.voterClock()) {
+      // The rows may lack deletes whose tombstones no donor has. With only the purges that they
+      // have seen, an intact voter's first packet shows that, and the disk is discarded.
+      purgeState =
+          PurgeState.NONE
+              .replaceGeneration(purgeState.generation())
+              .replaceProposal(purgeState.proposal())
+              .mergeState(rowStore.getPurger().getAppliedState());
+    }
     if (damage != null) {
       LOG.error("The disk is damaged and this node will catch up from its peers: {}", damage);
       clock++;
