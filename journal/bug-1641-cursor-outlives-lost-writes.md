@@ -8,6 +8,7 @@
 | 1641 | Two voters were replaced by force, which gave up 100 writes. The cursor stayed valid, and the mirror kept the 50 keys that those writes had created. | Only a loss of all rows expired cursors. A lost key has no tombstone. |
 
 **Fix.** Every loss record expires the cursors from before its clock (`Generation.getLossClock`). A handoff adds that clock to the reader clock that the slots inherit, which already means "earlier cursors may lack deletes". No format changes.
+With that alone, the test got `UNAVAILABLE` for as long as the missing voter stayed away, since an expiry needed the word of every voter. A loss holds for the whole shard, so the first member now reports it.
 That also closes the case of bug 724 in which a later forced recovery replaced the erasure's record.
 
 **Rejected.** Keeping the cursors up to the clock that the recovery kept. A page has the current rows, so a reader can hold writes from after its cursor.

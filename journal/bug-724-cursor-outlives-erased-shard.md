@@ -6,6 +6,6 @@
 
 **Fix.** A cursor from before the erasure's loss record has expired.
 
-**Limit,** shown by an expected failure in `GenerationTest`. Cursors carry no generation, so this compares clocks: it misses a cursor if the new shard's clock is behind it. A later forced recovery also replaces that record.
+**Limit,** shown by an expected failure in `GenerationTest`. Cursors carry no generation, so this compares clocks: it misses a cursor if the new shard's clock is behind it. A later forced recovery replaces that record, but [expires the cursor too](bug-1641-cursor-outlives-lost-writes.md).
 
 **Test.** `testing/reproductions/cursor_outlives_erased_shard.py`.

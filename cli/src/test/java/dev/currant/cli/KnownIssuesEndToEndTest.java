@@ -64,6 +64,7 @@ final class KnownIssuesEndToEndTest {
         "purged_shard_without_rows_stays_down.py",
         "erased_shard_scan_misses_moved_keys.py",
         "cursor_outlives_erased_shard.py",
+        "cursor_outlives_erased_shard_after_move.py",
         "old_disk_merges_into_emptied_shard.py",
         "wiped_voter_blocks_added_shard.py",
         "pipelined_writes_fail_on_stalled_disk.py",

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,12 +56,11 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   /** Bounded by the memory budget of the client requests that they belong to. */
   private final Map<Long, ForwardedRequest> requestsById = new LinkedHashMap<>();
 
+  /** Finished reads whose later replies measure a copy, until their deadlines. Oldest first. */
+  private final SequencedMap<Long, ForwardedRequest> timedReadsById = new LinkedHashMap<>();
+
   private boolean hasReadReplicas;
   private long lastRequestId;
-
-  /** The last finished read whose duplicate measures an unused copy. */
-  private @Nullable ForwardedRequest sampledRead;
-
   private boolean tickScheduled;
   private long lastSearchNanos;
 
@@ -148,8 +148,8 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   @Override
   public void receiveReply(Link link, long requestId, Reply reply) {
     ForwardedRequest request = requestsById.get(requestId);
-    if (request == null && sampledRead != null && sampledRead.id == requestId) {
-      request = sampledRead;
+    if (request == null) {
+      request = timedReadsById.get(requestId);
     }
     if (request == null) {
       return;
@@ -159,6 +159,9 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     boolean leavesRegion =
         router.recordReply(
             request, link, refusal == null && reply.getErrorCode() == null, nowNanos);
+    if (request.finished && !request.hasTimedAttempt()) {
+      timedReadsById.remove(requestId);
+    }
     if (!endAttempt(request, link)) {
       return;
     }
@@ -277,6 +280,10 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     }
     timers.expireTimers(nowNanos);
     sendCancellations(nowNanos);
+    while (!timedReadsById.isEmpty()
+        && timedReadsById.firstEntry().getValue().deadlineNanos <= nowNanos) {
+      timedReadsById.pollFirstEntry();
+    }
     tickScheduled = !tickScheduled || !requestsById.isEmpty();
     if (tickScheduled) {
       var _ = context.eventLoop().schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -460,7 +467,9 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
       }
     }
     requestsById.remove(request.id);
-    sampledRead = request.hasTimedAttempt() ? request : sampledRead;
+    if (request.hasTimedAttempt()) {
+      timedReadsById.put(request.id, request);
+    }
     router.removeRequest(request, reply.getErrorCode());
     request.callback.accept(reply);
     if (request.ordered) {

@@ -303,8 +303,13 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void handleExpiry() {
     isExpiredLocally = true;
-    // Every other member would ask the same former owner, and has the same purge bound.
-    if (dispatcher.shard.isOnlyVoter() || isExpiredAtFormerOwner) {
+    LocalReplicaView replica = dispatcher.shard.getServingView();
+    boolean precedesLoss =
+        replica != null
+            && cursor.getCurrentRange().position().sinceClock()
+                < replica.instance().replica().getGeneration().getLossClock();
+    // Every other member would ask the same former owner, and has the same purge bound and loss.
+    if (dispatcher.shard.isOnlyVoter() || isExpiredAtFormerOwner || precedesLoss) {
       completeError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED);
     } else {
       handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);
