@@ -4,6 +4,7 @@ import dev.currant.core.api.WaitReason;
 import dev.currant.core.time.Times;
 import dev.currant.core.update.Update;
 import dev.currant.protocol.KeyAttributes;
+import dev.currant.protocol.SessionToken;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,11 @@ final class Operation {
       throw new IllegalStateException("the operation has no outcome yet");
     }
     return outcome;
+  }
+
+  /** Returns the token that a forwarded attempt carries, and that takes the reply's clocks. */
+  SessionToken getToken() {
+    return group == null ? request.settings.token : group.replyToken;
   }
 
   void startDeadline(long nowNanos) {

@@ -367,8 +367,8 @@ final class RemoteCalls {
     }
     addArgument("SESSION");
     boolean checksVersions = maxTokenClock != RequestSettings.NO_AGED_CLOCK;
-    writer.writeToken(
-        checksVersions ? settings.token.copyTokenUpTo(maxTokenClock) : settings.token);
+    SessionToken token = operation == null ? settings.token : operation.getToken();
+    writer.writeToken(checksVersions ? token.copyTokenUpTo(maxTokenClock) : token);
     ForwardedRequest request =
         new ForwardedRequest(
             writer.removeBytes(0),
@@ -413,7 +413,7 @@ final class RemoteCalls {
   private static Outcome parseOutcome(Operation operation, Reply reply) {
     try {
       if (reply.getErrorCode() == null) {
-        mergeReplyToken(operation.request.settings.token, reply);
+        mergeReplyToken(operation.getToken(), reply);
       }
       return operation.group == null || reply.getErrorCode() != null
           ? parseItem(reply, operation.write)

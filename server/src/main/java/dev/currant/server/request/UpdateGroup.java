@@ -5,6 +5,7 @@ import dev.currant.core.api.WaitReason;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.SessionToken;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,12 @@ import java.util.List;
 public final class UpdateGroup {
   public static final int MAX_UPDATE_COUNT = 4096;
 
+  /**
+   * Collects the clocks of the replica that answers. It starts empty, because the members may
+   * belong to different sessions, and one's invalid token must not reach another.
+   */
+  final SessionToken replyToken;
+
   private final Operation first;
   private final List<Operation> members = new ArrayList<>(1);
   private final List<Update> updates = new ArrayList<>(1);
@@ -23,6 +30,8 @@ public final class UpdateGroup {
 
   UpdateGroup(Operation first) {
     this.first = first;
+    this.replyToken = first.request.settings.token.copyToken();
+    replyToken.clearClocks();
     addMember(first, convertToUpdates(first));
   }
 
@@ -63,7 +72,6 @@ public final class UpdateGroup {
     RequestOptions options = first.request.settings.options;
     options.afterClock = Math.max(options.afterClock, next.request.settings.options.afterClock);
     options.beforeClock = Math.min(options.beforeClock, next.request.settings.options.beforeClock);
-    first.request.settings.token.mergeToken(next.request.settings.token);
     return true;
   }
 
@@ -100,7 +108,7 @@ public final class UpdateGroup {
             outcome.updateReplies.subList(replyIndex, replyIndex + replyCount);
         replyIndex += replyCount;
         member.outcome = Outcome.createUpdate(replies);
-        member.request.settings.token.mergeToken(first.request.settings.token);
+        member.request.settings.token.mergeToken(replyToken);
       }
       member.request.beginWait(member, WaitReason.EARLIER_REPLY);
       member.request.finishOperation();

@@ -315,7 +315,7 @@ final class WriteRouter {
           .getEventLoop()
           .execute(
               () -> {
-                shard.mergeSessionClock(write.request.settings.token, replica);
+                shard.mergeSessionClock(write.getToken(), replica);
                 write.completeOperation(outcomeFactory.apply(result));
               });
     }

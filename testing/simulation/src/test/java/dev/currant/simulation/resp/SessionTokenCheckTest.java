@@ -12,11 +12,44 @@ import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node does with a token whose clock it has not reached. */
 final class SessionTokenCheckTest {
   private static final long FUTURE_CLOCK = MachineClock.EPOCH_NANOS + 3600 * SECOND;
+
+  /** Bug 1561. The three updates form one group. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void updateGroupKeepsEachSessionsToken(int invalidIndex) {
+    try (ScriptedServers servers = new ScriptedServers(new ServerScenario(new Scenario(1, 3, 2)))) {
+      servers.runUntilMillis(2000);
+      RespConnection connection = servers.connectTo(0, 0);
+      List<CompletableFuture<RespValue>> replies =
+          IntStream.range(0, 3)
+              .mapToObj(
+                  index -> {
+                    String token = formatToken(3, index == invalidIndex ? FUTURE_CLOCK : 0);
+                    return addTaggedCommand(
+                        connection, "CINCRBY", servers.findKey(0), "1", "LOCAL", "SESSION", token);
+                  })
+              .toList();
+      connection.flushCommands();
+      servers.runUntilMillis(3000);
+
+      for (int index = 0; index < replies.size(); index++) {
+        RespValue reply = replies.get(index).resultNow();
+        SessionToken token = new SessionToken(ServerCluster.CLUSTER_ID, 3);
+        byte[] text = reply.getElement(2).getText().getBytes(US_ASCII);
+        token.mergeText(text, 0, text.length);
+        assertThat(token.getHighestClock()).isGreaterThan(reply.getElement(1).parseVersion());
+        assertThat(token.getHighestClock() == FUTURE_CLOCK).isEqualTo(index == invalidIndex);
+      }
+    }
+  }
 
   /** Bug 1523. A reading region can fetch a row that the voter has flushed but not installed. */
   @Test
