@@ -29,4 +29,4 @@ The node would count its old disk as complete, and with one peer down could serv
 Nothing on the volume can tell, since the snapshot is exact. An age limit would be a guess. Linux numbers each attachment of a disk (`diskseq`, from 5.15), so the init
 container keeps the marker only while that number is unchanged. Where there is none, it deletes the marker, which is the behavior after a reboot.
 
-The same sequence is possible without Kubernetes if an operator moves a disk between hosts that keep running. Adding `diskseq` to the marker's own boot hash would cover that too, but would void every marker at the upgrade. It was not done.
+The same sequence is possible without Kubernetes if an operator moves a disk between hosts that keep running. Adding `diskseq` to the marker's own boot hash would cover that too, but would void every marker at the upgrade. [A second file](bug-1585-marker-damage-and-moved-disks.md) now holds it.

@@ -73,7 +73,10 @@ public final class NodeStorage implements AutoCloseable {
       CompletenessMarker marker =
           addResource(
               new CompletenessMarker(
-                  options.markerDirectory(), identity.clusterId(), identity.nodeId()));
+                  options.markerDirectory(),
+                  options.dataDirectory(),
+                  identity.clusterId(),
+                  identity.nodeId()));
       FailureHandler failures =
           new FailureHandler(marker, directory.getDamageReportFile(), failureListener);
       DiskSpace diskSpace =

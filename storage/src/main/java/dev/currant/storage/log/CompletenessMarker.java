@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.currant.storage.io.DiskAttachment;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * The clock of the last acknowledged batch, in a memory-mapped file outside the data directory. It
  * survives the process but not the kernel, so a log that ends at this clock is not an old copy. A
  * memory snapshot does contain it. So it also ends with a step of the wall clock, which follows the
- * restore of a snapshot, and changes the kernel's boot time. Thread-safe.
+ * restore of a snapshot, and changes the kernel's boot time. It ends too when the disk is detached,
+ * since the node may then have run on another host. Thread-safe.
  */
 public final class CompletenessMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CompletenessMarker.class);
@@ -42,6 +44,11 @@ public final class CompletenessMarker implements AutoCloseable {
   /** A second file of the same layout, since earlier releases reset a marker of another size. */
   private final MemorySegment isolationMemory;
 
+  /**
+   * A third one, with the disk's attachment in place of the boot, and a copy of the highest clock.
+   */
+  private final MemorySegment diskMemory;
+
   private boolean writable = true;
 
   /**
@@ -49,21 +56,30 @@ public final class CompletenessMarker implements AutoCloseable {
    *
    * @throws IOException if an earlier marker may exist, and can be neither updated nor deleted
    */
-  public CompletenessMarker(Path directory, String clusterId, String nodeId) throws IOException {
-    this(directory, clusterId, nodeId, Path.of("/proc"));
+  public CompletenessMarker(Path directory, Path dataDirectory, String clusterId, String nodeId)
+      throws IOException {
+    this(directory, dataDirectory, clusterId, nodeId, Path.of("/"));
   }
 
-  CompletenessMarker(Path directory, String clusterId, String nodeId, Path procDirectory)
+  /** {@code systemRoot} has the directories {@code proc} and {@code sys}. */
+  CompletenessMarker(
+      Path directory, Path dataDirectory, String clusterId, String nodeId, Path systemRoot)
       throws IOException {
     String name = clusterId.length() + ":" + clusterId + ":" + nodeId;
     Path path = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".marker");
     MemorySegment mapped;
     MemorySegment isolationMapped;
+    MemorySegment diskMapped;
     try {
       createPrivateDirectory(directory);
-      long bootHash = readBootHash(procDirectory);
-      mapped = mapFile(path, arena, bootHash);
-      isolationMapped = mapFile(Path.of(path + ".isolation"), arena, bootHash);
+      long bootHash = readBootHash(systemRoot.resolve("proc"));
+      mapped = checkBoot(mapFile(path, arena), bootHash);
+      isolationMapped = checkBoot(mapFile(Path.of(path + ".isolation"), arena), bootHash);
+      diskMapped = mapFile(Path.of(path + ".disk"), arena);
+      checkAttachment(
+          mapped,
+          diskMapped,
+          DiskAttachment.readAttachmentHash(dataDirectory, systemRoot.resolve("sys")));
     } catch (IOException | UnsupportedOperationException error) {
       if (Files.isDirectory(directory) && !Files.notExists(path, NOFOLLOW_LINKS)) {
         deleteOutdatedMarker(path);
@@ -74,7 +90,9 @@ public final class CompletenessMarker implements AutoCloseable {
           error.toString());
       mapped = arena.allocate(FILE_BYTES, Long.BYTES);
       isolationMapped = arena.allocate(FILE_BYTES, Long.BYTES);
+      diskMapped = arena.allocate(FILE_BYTES, Long.BYTES);
     }
+    diskMemory = diskMapped;
     isolationMemory = isolationMapped;
     memory = mapped;
   }
@@ -84,15 +102,23 @@ public final class CompletenessMarker implements AutoCloseable {
     return memory.get(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET);
   }
 
-  /** Returns the highest clock ever recorded, which outlives the proof. */
+  /**
+   * Returns the highest clock ever recorded, which outlives the proof. Of its two copies the lower
+   * counts, since damage that raised it would move the whole shard's clocks for good.
+   */
   synchronized long getHighestClock() {
-    return memory.get(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET);
+    return Math.clamp(
+        memory.get(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET),
+        0,
+        Math.max(0, diskMemory.get(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET)));
   }
 
   /** A {@code clock} of 0 proves nothing. */
   synchronized void recordClock(long clock) {
     if (writable) {
-      memory.set(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET, Math.max(clock, getHighestClock()));
+      long highestClock = Math.max(clock, getHighestClock());
+      diskMemory.set(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET, highestClock);
+      memory.set(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET, highestClock);
       memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, clock);
     }
   }
@@ -145,19 +171,36 @@ public final class CompletenessMarker implements AutoCloseable {
     return bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits() ^ bootSeconds;
   }
 
-  private static MemorySegment mapFile(Path path, Arena arena, long bootHash) throws IOException {
+  private static MemorySegment mapFile(Path path, Arena arena) throws IOException {
     try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
       if (channel.size() != FILE_BYTES) {
         // Allocates the block now: a store to a sparse page of a full file system raises SIGBUS.
         DurableFiles.writeFully(channel.truncate(0), ByteBuffer.allocate(FILE_BYTES), 0);
       }
-      MemorySegment memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, arena);
-      if (memory.get(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET) != bootHash) {
-        memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, 0);
-        memory.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, bootHash);
-      }
-      return memory;
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, arena);
     }
+  }
+
+  /** Ends the proof in {@code memory} if it is from another boot, and returns {@code memory}. */
+  private static MemorySegment checkBoot(MemorySegment memory, long bootHash) {
+    if (memory.get(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET) != bootHash) {
+      memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, 0);
+      memory.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, bootHash);
+    }
+    return memory;
+  }
+
+  /** An earlier release keeps no {@code diskMemory}, and its marker stays valid at an upgrade. */
+  private static void checkAttachment(
+      MemorySegment memory, MemorySegment diskMemory, long attachmentHash) {
+    long storedHash = diskMemory.get(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET);
+    if (storedHash == 0) {
+      MemorySegment.copy(
+          memory, HIGHEST_CLOCK_OFFSET, diskMemory, HIGHEST_CLOCK_OFFSET, Long.BYTES);
+    } else if (storedHash != attachmentHash) {
+      memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, 0);
+    }
+    diskMemory.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, attachmentHash);
   }
 
   private static void createPrivateDirectory(Path directory) throws IOException {
