@@ -46,6 +46,7 @@ final class OptionParser {
     MAXVERSION,
     MAXVALUE,
     WITHMETADATA,
+    WITHTTL,
     LOCAL,
     EPOCH,
     MONOTONIC,
@@ -170,6 +171,7 @@ final class OptionParser {
             && option != Option.MONOTONIC
             && option != Option.TOKENLESS
             && option != Option.WITHMETADATA
+            && option != Option.WITHTTL
             && option != Option.BULK
             && option != Option.BACKFILL;
     if (takesValue) {
@@ -216,11 +218,12 @@ final class OptionParser {
           settings.senderEpoch =
               (int) arguments.parseInteger(index + 1, "EPOCH", 0, Integer.MAX_VALUE);
       case MAXVALUE -> parseMaxValue(index + 1);
-      case WITHMETADATA -> {
+      case WITHMETADATA, WITHTTL -> {
         if (!acceptsFallback || settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE) {
-          throw new CommandException("option WITHMETADATA must follow MAXVALUE in CGET or CMGET");
+          throw new CommandException("option " + option + " must follow MAXVALUE in CGET or CMGET");
         }
-        settings.requestsMetadata = true;
+        settings.requestsMetadata |= option == Option.WITHMETADATA;
+        settings.requestsTtl |= option == Option.WITHTTL;
       }
       case FALLBACK -> {
         requireFallbackSupport();

@@ -68,7 +68,12 @@ final class ReplyRow extends Row {
       query.writeMetadataItem(writer, valueBuffer, valueLength, createMetadata());
     } else {
       query.writeItem(
-          writer, valueBuffer, valueLength, isHash(), getDeadlineMillis(), getOriginalVersion());
+          writer,
+          valueBuffer,
+          valueLength,
+          isHash(),
+          query.convertDeadline(getDeadlineMillis(), isDeadlineFinal()),
+          getOriginalVersion());
     }
   }
 

@@ -99,6 +99,14 @@ public final class Dispatcher implements KeyLane.Runner {
         : view.instance().replica().getUnixMillis();
   }
 
+  /** Returns how far a current token's clock is ahead of {@link #getUnixMillis}. */
+  long getTokenLeadMillis() {
+    Replica replica = shard.getReplica();
+    return replica == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(replica.getSessionClock()) - replica.getUnixMillis();
+  }
+
   long getShardLeadMillis() {
     Replica replica = shard.getReplica();
     return replica == null ? 0 : replica.getShardLeadMillis();

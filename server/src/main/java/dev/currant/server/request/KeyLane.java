@@ -205,6 +205,7 @@ final class KeyLane {
 
   private boolean canOverlap(Operation previousRead, Operation read) {
     return (previousRead.request.needsValues() || !read.request.needsValues())
+        && previousRead.request.settings.requestsTtl == read.request.settings.requestsTtl
         && !(isTokenless(read) && awaitsReadWithToken());
   }
 

@@ -23,7 +23,11 @@ final class Outcome {
   final int valueLength;
 
   final boolean isHash;
+
+  /** A Unix time, or the result of {@link ReadQuery#convertDeadline} at another node. */
   final long deadlineMillis;
+
+  final boolean isDeadlineFinal;
 
   /** See {@link RowAttributes#originalVersion}. */
   final long originalVersion;
@@ -50,6 +54,7 @@ final class Outcome {
     this.valueLength = Row.NO_VALUE;
     this.isHash = false;
     this.deadlineMillis = KeyState.NO_DEADLINE;
+    this.isDeadlineFinal = false;
     this.originalVersion = RowAttributes.NO_ORIGINAL_VERSION;
     this.metadata = null;
     this.confidenceBillionths = 0;
@@ -63,6 +68,7 @@ final class Outcome {
       int valueLength,
       boolean isHash,
       long deadlineMillis,
+      boolean isDeadlineFinal,
       long originalVersion,
       @Nullable KeyMetadata metadata,
       int confidenceBillionths,
@@ -75,6 +81,7 @@ final class Outcome {
     this.valueLength = valueLength;
     this.isHash = isHash;
     this.deadlineMillis = deadlineMillis;
+    this.isDeadlineFinal = isDeadlineFinal;
     this.originalVersion = originalVersion;
     this.metadata = metadata;
     this.confidenceBillionths = confidenceBillionths;
@@ -94,6 +101,7 @@ final class Outcome {
         row.valueLength,
         row.isHash(),
         row.getDeadlineMillis(),
+        row.isDeadlineFinal(),
         row.getOriginalVersion(),
         withMetadata ? row.createMetadata() : null,
         confidenceBillionths,
@@ -119,6 +127,7 @@ final class Outcome {
         valueLength,
         isHash,
         deadlineMillis,
+        isDeadlineFinal,
         originalVersion,
         metadata,
         newBillionths,

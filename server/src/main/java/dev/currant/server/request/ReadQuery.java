@@ -13,6 +13,7 @@ import java.util.List;
 public final class ReadQuery {
   private static final int MISSING_KEY_TTL = -2;
   private static final int PERSISTENT_KEY_TTL = -1;
+  private static final long PAST_DEADLINE_MILLIS = 1;
 
   private final Dispatcher dispatcher;
   private ReadFormat format = ReadFormat.GET;
@@ -20,6 +21,7 @@ public final class ReadQuery {
   private int maxValueBytes;
   private boolean withAttributes;
   private boolean withMetadata;
+  private boolean withTtl;
 
   public ReadQuery(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -32,6 +34,7 @@ public final class ReadQuery {
     maxValueBytes = settings.maxReplyValueBytes;
     withAttributes = settings.repliesWithAttributes();
     withMetadata = settings.requestsMetadata;
+    withTtl = settings.requestsTtl || format == ReadFormat.TTL || format == ReadFormat.PTTL;
   }
 
   /** Returns whether each row needs {@link #writeMetadataItem} instead of {@link #writeItem}. */
@@ -71,6 +74,7 @@ public final class ReadQuery {
    *
    * @param buffer starts with the value, unless the reply omits that
    * @param length the value's length, or {@link Row#NO_VALUE}
+   * @param deadlineMillis the result of {@link #convertDeadline}
    */
   public void writeItem(
       RespWriter writer,
@@ -111,7 +115,7 @@ public final class ReadQuery {
           writer.writeArrayHeader(isRewrite ? 4 : 3);
           writeString(writer, buffer, length);
           writer.writeInteger(isHash ? 1 : 0);
-          writer.writeInteger(convertForSender(deadlineMillis));
+          writer.writeInteger(deadlineMillis);
           if (isRewrite) {
             writer.writeInteger(originalVersion);
           }
@@ -140,11 +144,26 @@ public final class ReadQuery {
     writer.writeInteger(metadata.blindWriteVersion());
   }
 
-  /** A near cache, which sends no {@code MAXVALUE}, compares a deadline with the token's clock. */
-  private long convertForSender(long deadlineMillis) {
-    return deadlineMillis == KeyState.NO_DEADLINE || maxValueBytes != RequestSettings.NO_MAX_VALUE
-        ? deadlineMillis
-        : Math.min(deadlineMillis, Long.MAX_VALUE / 2) + dispatcher.getShardLeadMillis();
+  /**
+   * Returns a row's deadline as this read needs it. A remaining time of t ms is -1 - t. It comes
+   * from the node that has the row, since no other knows the time by which that shard's keys
+   * expire.
+   */
+  public long convertDeadline(long deadlineMillis, boolean isFinal) {
+    if (deadlineMillis == KeyState.NO_DEADLINE || deadlineMillis < 0) {
+      return deadlineMillis;
+    } else if (withTtl) {
+      return -1 - Math.max(0, deadlineMillis - dispatcher.getUnixMillis());
+    } else if (!withAttributes || maxValueBytes != RequestSettings.NO_MAX_VALUE) {
+      return deadlineMillis;
+    }
+    // A near cache, which sends no MAXVALUE, compares a deadline with the token's clock. A final
+    // one is near, and no longer follows the Unix time.
+    return isFinal
+        ? PAST_DEADLINE_MILLIS
+        : Math.max(
+            PAST_DEADLINE_MILLIS,
+            Math.min(deadlineMillis, Long.MAX_VALUE / 2) + dispatcher.getTokenLeadMillis());
   }
 
   private void writeString(RespWriter writer, byte[] buffer, int length) {
@@ -180,7 +199,7 @@ public final class ReadQuery {
     if (deadlineMillis == KeyState.NO_DEADLINE) {
       return PERSISTENT_KEY_TTL;
     }
-    long remainingMillis = Math.max(0, deadlineMillis - dispatcher.getUnixMillis());
+    long remainingMillis = -1 - deadlineMillis;
     return format == ReadFormat.PTTL ? remainingMillis : (remainingMillis + 500) / 1000;
   }
 }

@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.DeferredAnswers;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
@@ -50,6 +51,9 @@ public final class ReadRequest extends KeyRequest {
     this.dispatcher = dispatcher;
     this.query = query.copyQuery(settings);
     this.format = query.getFormat();
+    this.settings.requestsTtl |=
+        (format == ReadFormat.TTL || format == ReadFormat.PTTL)
+            && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4);
     this.settings.options.maxValueBytes = format.hasValues() ? MAX_EAGER_VALUE_BYTES : 0;
   }
 
@@ -249,7 +253,7 @@ public final class ReadRequest extends KeyRequest {
           value,
           outcome.valueLength,
           outcome.isHash,
-          outcome.deadlineMillis,
+          query.convertDeadline(outcome.deadlineMillis, outcome.isDeadlineFinal),
           outcome.originalVersion);
     }
     if (format.hasMetadata()) {

@@ -233,7 +233,10 @@ public final class ReadRouter {
 
     /** A newer version is stale in no more cases, so the read keeps its confidence and path. */
     private void completeFetch(Outcome gated, @Nullable Row row) {
-      if (row == null || row.version < gated.version || !replica.slots().canRead(operation.slot)) {
+      if (row == null
+          || row.version < gated.version
+          || mayHaveExpired(gated, row)
+          || !replica.slots().canRead(operation.slot)) {
         onFailure(
             ErrorCode.UNAVAILABLE, "node " + shard.getNodeId() + " cannot read the value now");
       } else {
@@ -260,6 +263,13 @@ public final class ReadRouter {
           operation.completeOperation(admitRow(gated, row));
         }
       }
+    }
+
+    /** Only the gate can judge the deadline of a newer row than it has seen. */
+    private boolean mayHaveExpired(Outcome gated, Row row) {
+      return row.version > gated.version
+          && row.getDeadlineClock(replica.instance().replica().getShardLeadMillis())
+              <= replica.reader().getUnexpiredClock(operation.request.settings.options);
     }
 
     private Outcome admitRow(Outcome gated, Row row) {

@@ -301,6 +301,9 @@ final class RemoteCalls {
     if (settings.requestsMetadata) {
       addArgument("WITHMETADATA");
     }
+    if (settings.requestsTtl) {
+      addArgument("WITHTTL");
+    }
     addArgument("CONFIDENCE");
     writer.writeConfidence(settings.confidenceBillionths);
     argumentCount++;
@@ -502,6 +505,7 @@ final class RemoteCalls {
         length,
         isHash,
         deadlineMillis,
+        /* isDeadlineFinal= */ false,
         originalVersion,
         metadata,
         billionths,

@@ -68,6 +68,9 @@ public final class RequestSettings {
   /** Whether the read has the option {@code WITHMETADATA}. */
   public boolean requestsMetadata;
 
+  /** Whether a node that answers the read must report the remaining time: {@code WITHTTL}. */
+  public boolean requestsTtl;
+
   /** The client's {@code CLOCK}, which a forwarded request carries as {@code ORIGINCLOCK}. */
   public long originClockNanos;
 
@@ -101,6 +104,7 @@ public final class RequestSettings {
     senderEpoch = 0;
     maxReplyValueBytes = NO_MAX_VALUE;
     requestsMetadata = false;
+    requestsTtl = false;
     monotonic = false;
     holdsInTakeover = false;
     explicitToken = false;
@@ -135,6 +139,7 @@ public final class RequestSettings {
     senderEpoch = source.senderEpoch;
     maxReplyValueBytes = source.maxReplyValueBytes;
     requestsMetadata = source.requestsMetadata;
+    requestsTtl = source.requestsTtl;
     monotonic = source.monotonic;
     holdsInTakeover = source.holdsInTakeover;
     explicitToken = source.explicitToken;
@@ -210,6 +215,7 @@ public final class RequestSettings {
     copy.requestsAttributes = requestsAttributes;
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.requestsMetadata = requestsMetadata;
+    copy.requestsTtl = requestsTtl;
     copy.monotonic = monotonic;
     copy.holdsInTakeover = holdsInTakeover;
     copy.explicitToken = explicitToken;
