@@ -115,11 +115,6 @@
         <version>1.87</version>
       </dependency>
       <dependency>
-        <groupId>org.conscrypt</groupId>
-        <artifactId>conscrypt-openjdk-uber</artifactId>
-        <version>2.9.0</version>
-      </dependency>
-      <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>

@@ -18,9 +18,5 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-client</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.conscrypt</groupId>
-      <artifactId>conscrypt-openjdk-uber</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -3,7 +3,6 @@ package dev.currant.cli;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.status.ClientCredentials;
-import dev.currant.cluster.status.NativeTls;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
@@ -125,10 +124,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (selection.isLocal()) {
       return printLocalStatus(LocalCluster.attachCluster(path), output);
     }
-    try (var _ = new NativeTls()) {
-      return printTopologyStatus(
-          TopologyFile.readTopology(path), credentialOptions.findCredentials(path), output);
-    }
+    return printTopologyStatus(
+        TopologyFile.readTopology(path), credentialOptions.findCredentials(path), output);
   }
 
   /** Returns the statuses of the last frame. */
