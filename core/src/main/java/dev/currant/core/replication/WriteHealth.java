@@ -32,6 +32,7 @@ public final class WriteHealth {
   private final PeerSet peers;
   private final GroupCommit commit;
   private long slowEndNanos = Times.DISTANT_PAST;
+  private long updateOverloadEndNanos = Times.DISTANT_PAST;
   private volatile boolean slow;
   private volatile boolean stalledStreams;
 
@@ -52,6 +53,11 @@ public final class WriteHealth {
   /** Returns whether the voter hears W-1 peers, but its votes do not reach them. Thread-safe. */
   public boolean hasStalledStreams() {
     return stalledStreams;
+  }
+
+  /** Makes the voter count as heavily loaded, since it gets more updates than it may send. */
+  public void recordUpdateOverload(long nowNanos) {
+    updateOverloadEndNanos = nowNanos + SLOW_MEMORY_NANOS;
   }
 
   /**
@@ -79,7 +85,8 @@ public final class WriteHealth {
     if (reachableCount <= requiredCount) {
       // Every write needs this voter anyway.
       slowEndNanos = Times.DISTANT_PAST;
-    } else if (hasSlowDisk || (timelyCount < requiredCount && !heavilyLoaded)) {
+    } else if (hasSlowDisk
+        || (timelyCount < requiredCount && !heavilyLoaded && nowNanos >= updateOverloadEndNanos)) {
       slowEndNanos = nowNanos + SLOW_MEMORY_NANOS;
     }
     slow = nowNanos < slowEndNanos;

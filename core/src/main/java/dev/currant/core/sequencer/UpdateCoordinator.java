@@ -11,6 +11,7 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestInbox;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.core.time.Times;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
 import dev.currant.core.update.UpdateReply;
@@ -40,6 +41,9 @@ public final class UpdateCoordinator {
   public static final String UNREAD_VALUES_MESSAGE =
       "updates return values faster than clients read them";
 
+  private static final String FULL_WINDOW_MESSAGE =
+      "updates arrive faster than the shard applies them";
+
   private static final long MAX_ADMITTED_BYTES = 64 << 20;
 
   /** The replies may repeat the group's values and the key's, and must also fit into a record. */
@@ -68,7 +72,14 @@ public final class UpdateCoordinator {
   private final ReplyGate replyGate;
   private final RequestInbox<UpdateRequest> inbox;
   private final AtomicLong admittedBytes = new AtomicLong();
+  private final AttemptWindow window = new AttemptWindow();
+
+  /** The requests that need room in {@link #window}. */
   private final ArrayDeque<UpdateRequest> unsentRequests = new ArrayDeque<>();
+
+  /** Rewrites, for which reads may wait, and requests that {@code BUSY} would leave undecided. */
+  private final ArrayDeque<UpdateRequest> urgentRequests = new ArrayDeque<>();
+
   private final Long2ObjectOpenHashMap<UpdateRequest> requestsByAttemptId =
       new Long2ObjectOpenHashMap<>();
 
@@ -78,6 +89,7 @@ public final class UpdateCoordinator {
   private final DeferredRequests deferredRequests;
   private final @Nullable SequencerLink[] links;
   private long lastAttemptId;
+  private long windowFullNanos = Times.DISTANT_PAST;
 
   /** The callbacks of {@code reader} must run on the replica thread. */
   public UpdateCoordinator(
@@ -144,10 +156,13 @@ public final class UpdateCoordinator {
     }
     UpdateRequest repeated = deferredRequests.pollRequest(nowNanos);
     if (repeated != null) {
-      unsentRequests.add(repeated);
+      enqueueRequest(repeated);
     }
-    if (!unsentRequests.isEmpty()) {
+    if (!unsentRequests.isEmpty() || !urgentRequests.isEmpty()) {
       sendRequests(selector.selectSequencer(nowNanos), nowNanos);
+    }
+    if (window.isFull()) {
+      writes.health.recordUpdateOverload(nowNanos);
     }
     for (SequencerLink link : links) {
       if (link != null && !link.attemptIds.isEmpty()) {
@@ -176,6 +191,7 @@ public final class UpdateCoordinator {
     for (Iterable<UpdateRequest> requests :
         List.of(
             unsentRequests,
+            urgentRequests,
             requestsByAttemptId.values(),
             delayedRequests,
             deferredRequests.requests)) {
@@ -194,14 +210,40 @@ public final class UpdateCoordinator {
   }
 
   private void expireRequest(UpdateRequest request) {
-    requestsByAttemptId.remove(request.attemptId);
-    request.reportFailure(ErrorCode.UNAVAILABLE, request.lastFailure);
+    if (requestsByAttemptId.containsKey(request.attemptId)) {
+      observeLatency(request, local.getNowNanos());
+      removeAttempt(request.attemptId);
+    }
+    if (request.attemptSendNanos == Times.DISTANT_PAST && windowFullNanos >= request.submitNanos) {
+      request.reportFailure(ErrorCode.BUSY, FULL_WINDOW_MESSAGE);
+    } else {
+      request.reportFailure(ErrorCode.UNAVAILABLE, request.lastFailure);
+    }
+  }
+
+  private void observeLatency(UpdateRequest request, long nowNanos) {
+    if (request.attemptCost > 0) {
+      window.observeLatency(request.attemptCost, nowNanos - request.attemptSendNanos);
+    }
+  }
+
+  /** Returns the attempt's request, or null if the attempt has already ended. */
+  private @Nullable UpdateRequest removeAttempt(long attemptId) {
+    UpdateRequest request = requestsByAttemptId.remove(attemptId);
+    if (request != null) {
+      window.removeAttempt(request.attemptCost);
+    }
+    return request;
+  }
+
+  private void enqueueRequest(UpdateRequest request) {
+    (request.isRewrite || request.mayHaveApplied() ? urgentRequests : unsentRequests).add(request);
   }
 
   private void scheduleAttempt(UpdateRequest request, long delayNanos, long nowNanos) {
     long waitNanos = Math.max(delayNanos, request.afterClock - local.clock.getClockAt(nowNanos));
     if (waitNanos <= 0) {
-      unsentRequests.add(request);
+      enqueueRequest(request);
     } else if (waitNanos < request.deadlineNanos - nowNanos || request.mayHaveApplied()) {
       delayedRequests.add(request);
       local.timers.scheduleAction(
@@ -229,21 +271,55 @@ public final class UpdateCoordinator {
       links[sequencerIndex] = new SequencerLink(peers.getPeer(sequencerIndex));
     }
     SequencerLink link = links[sequencerIndex];
+    window.updateWindow(
+        peers.getLongestRoundTripNanos(nowNanos), measureQueueNanos(link, nowNanos), nowNanos);
+    while (!urgentRequests.isEmpty() && tryEndWait(urgentRequests.element(), link, nowNanos)) {
+      urgentRequests.remove();
+    }
     while (!unsentRequests.isEmpty()) {
       UpdateRequest request = unsentRequests.element();
-      boolean isFull = link != null && link.isFull(local.config.streamBufferBytes());
-      if (isFull && !request.isPastHalfDeadline(nowNanos)) {
+      windowFullNanos = window.isFull() ? nowNanos : windowFullNanos;
+      if (windowFullNanos >= request.submitNanos && isTooLateUnderOverload(request, nowNanos)) {
+        // An earlier BUSY would only make the node repeat an untagged command.
+        deferredRequests.addRequest(request, FULL_WINDOW_MESSAGE, nowNanos);
+      } else if (!request.hasOutcome()
+          && (window.isFull() || !tryEndWait(request, link, nowNanos))) {
         return;
       }
       unsentRequests.remove();
-      if (isFull) {
-        request.reportFailure(ErrorCode.BUSY, "updates arrive faster than they are forwarded");
-      } else if (!request.hasRoomForReplies()) {
-        deferredRequests.addRequest(request, UNREAD_VALUES_MESSAGE, nowNanos);
-      } else if (!request.hasOutcome() && !failIfUnavailable(request, nowNanos)) {
-        sendAttempt(request, link, nowNanos);
+    }
+  }
+
+  /** The sequencer's own queue is the one that all its links show. */
+  private long measureQueueNanos(@Nullable SequencerLink link, long nowNanos) {
+    long queueNanos = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      if (link == null ? SequencerSelector.isLive(peer, nowNanos) : peer.equals(link.peer)) {
+        queueNanos = Math.min(queueNanos, peer.pacer.getStandingQueueNanos(nowNanos));
       }
     }
+    return queueNanos == Long.MAX_VALUE ? 0 : queueNanos;
+  }
+
+  /** An attempt that is still in flight at its deadline gets {@code UNKNOWN}. */
+  private boolean isTooLateUnderOverload(UpdateRequest request, long nowNanos) {
+    return request.isPastHalfDeadline(nowNanos)
+        || request.deadlineNanos - nowNanos < 2 * window.getAverageLatencyNanos();
+  }
+
+  /** Sends, defers or fails {@code request}, or returns false if it must wait for {@code link}. */
+  private boolean tryEndWait(UpdateRequest request, @Nullable SequencerLink link, long nowNanos) {
+    if (link != null && link.isFull(local.config.streamBufferBytes())) {
+      if (!request.isPastHalfDeadline(nowNanos)) {
+        return false;
+      }
+      request.reportFailure(ErrorCode.BUSY, "updates arrive faster than they are forwarded");
+    } else if (!request.hasRoomForReplies()) {
+      deferredRequests.addRequest(request, UNREAD_VALUES_MESSAGE, nowNanos);
+    } else if (!request.hasOutcome() && !failIfUnavailable(request, nowNanos)) {
+      sendAttempt(request, link, nowNanos);
+    }
+    return true;
   }
 
   private boolean failIfUnavailable(UpdateRequest request, long nowNanos) {
@@ -286,6 +362,8 @@ public final class UpdateCoordinator {
     long stampDelayNanos =
         Math.max(peers.getQuorumRoundTripNanos(), link == null ? 0 : link.peer.getRoundTripNanos());
     request.attemptId = ++lastAttemptId;
+    request.attemptSendNanos = nowNanos;
+    request.attemptCost = request.isRewrite ? 0 : window.addAttempt(request.key);
     request.attemptAfterClock = local.clock.advanceClock(nowNanos, request.afterClock);
     request.attemptBeforeClock =
         Math.min(
@@ -329,7 +407,7 @@ public final class UpdateCoordinator {
       local.timers.scheduleAction(
           nowNanos + request.attemptBeforeClock - local.clock.getClockAt(nowNanos),
           () -> {
-            if (requestsByAttemptId.remove(attemptId) != null) {
+            if (removeAttempt(attemptId) != null) {
               request.recordPossibleResult(request.attemptAfterClock, request.attemptBeforeClock);
               scheduleAttempt(request, /* delayNanos= */ 0, local.getNowNanos());
             }
@@ -339,10 +417,18 @@ public final class UpdateCoordinator {
 
   /** {@code sender} is null for this replica's sequencer. */
   private void applyOutcome(@Nullable Peer sender, OutcomeRecord outcome, long nowNanos) {
-    UpdateRequest request = requestsByAttemptId.remove(outcome.attemptId());
+    UpdateRequest request = requestsByAttemptId.get(outcome.attemptId());
     if (request == null) {
       return;
     }
+    if (outcome.kind() == OutcomeRecord.Kind.ANSWERED
+        || outcome.kind() == OutcomeRecord.Kind.UNCONFIRMED) {
+      observeLatency(request, nowNanos);
+    } else if (outcome.kind() == OutcomeRecord.Kind.BUSY
+        && outcome.version() != OutcomeRecord.TEMPORARY_BUSY_VERSION) {
+      window.observeOverload(request.attemptCost);
+    }
+    removeAttempt(outcome.attemptId());
     switch (outcome.kind()) {
       case ANSWERED -> deliverReplies(request, sender, outcome, nowNanos);
       case REFUSED -> {

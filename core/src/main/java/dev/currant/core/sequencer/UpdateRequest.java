@@ -40,6 +40,10 @@ final class UpdateRequest {
   /** The attempt in flight, or 0. A result with it lies between the two clocks. */
   long attemptId;
 
+  /** What the attempt takes of the {@link AttemptWindow}, or 0. */
+  int attemptCost;
+
+  long attemptSendNanos = Times.DISTANT_PAST;
   long attemptAfterClock;
   long attemptBeforeClock;
 

@@ -1,0 +1,117 @@
+package dev.currant.core.sequencer;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+
+import dev.currant.core.time.Times;
+import java.util.Arrays;
+
+/**
+ * Limits one voter's attempts in flight to what the shard completes within a target latency. Only a
+ * request that has not been sent can still get {@code BUSY} at any time, so an excess must wait at
+ * its voter. Owned by the replica thread. See journal/bug-1546-update-overload-gives-unknown.md.
+ */
+final class AttemptWindow {
+  /** The cost of an attempt with a batch of its own. One that likely shares a batch costs 1. */
+  private static final int FULL_COST = 8;
+
+  private static final double MIN_COST = 128 * FULL_COST;
+
+  /** A busy machine has queues at any load, so only late attempts lower the limit below this. */
+  private static final double INITIAL_COST = 1024 * FULL_COST;
+
+  /** Reads wait for watermarks, which meet the same queues. */
+  private static final long MAX_QUEUE_NANOS = 3 * MILLISECOND;
+
+  /** An attempt takes up to five round trips, if a voter is down. */
+  private static final int TARGET_ROUND_TRIP_COUNT = 5;
+
+  private static final long TARGET_MARGIN_NANOS = 100 * MILLISECOND;
+  private static final long MIN_TARGET_NANOS = 300 * MILLISECOND;
+
+  /** An unused window says nothing about the shard's capacity, and is forgotten in this time. */
+  private static final long MEMORY_NANOS = SECOND;
+
+  private static final double LATENCY_WEIGHT = 1.0 / 64;
+
+  /** Direct-mapped. Only a frequent key is still here at its next attempt. */
+  private final int[] recentKeyHashes = new int[64];
+
+  private boolean isQueued;
+  private double limitCost = INITIAL_COST;
+  private long inFlightCost;
+  private long targetNanos = MIN_TARGET_NANOS;
+  private double averageLatencyNanos;
+  private long lastUpdateNanos = Times.DISTANT_PAST;
+
+  boolean isFull() {
+    return inFlightCost >= limitCost;
+  }
+
+  long getAverageLatencyNanos() {
+    return (long) averageLatencyNanos;
+  }
+
+  /**
+   * Call it before attempts are added. {@code queueNanos} is the delay that every packet meets in
+   * this voter's and the sequencer's threads.
+   */
+  void updateWindow(long roundTripNanos, long queueNanos, long nowNanos) {
+    targetNanos =
+        Math.max(MIN_TARGET_NANOS, TARGET_ROUND_TRIP_COUNT * roundTripNanos + TARGET_MARGIN_NANOS);
+    isQueued = queueNanos > MAX_QUEUE_NANOS;
+    double elapsedNanos = (double) nowNanos - lastUpdateNanos;
+    lastUpdateNanos = nowNanos;
+    if (!isUsed()) {
+      double weight = Math.min(1, elapsedNanos / MEMORY_NANOS);
+      limitCost += weight * (INITIAL_COST - limitCost);
+      averageLatencyNanos -= weight * averageLatencyNanos;
+    } else if (isQueued && limitCost > INITIAL_COST) {
+      // An attempt waits in about five such queues, so this removes their share once per latency.
+      double share = Math.min(0.5, 5.0 * queueNanos / targetNanos);
+      limitCost =
+          Math.max(
+              INITIAL_COST, limitCost * (1 - share * Math.min(1, 2 * elapsedNanos / targetNanos)));
+    }
+  }
+
+  /** Returns the cost, which {@link #removeAttempt} needs. */
+  int addAttempt(byte[] key) {
+    int keyHash = Arrays.hashCode(key);
+    int index = keyHash & (recentKeyHashes.length - 1);
+    int cost = recentKeyHashes[index] == keyHash ? 1 : FULL_COST;
+    recentKeyHashes[index] = keyHash;
+    inFlightCost += cost;
+    return cost;
+  }
+
+  void removeAttempt(int cost) {
+    inFlightCost -= cost;
+  }
+
+  /**
+   * Moves the limit halfway, over one window of attempts, to the one at which they would have taken
+   * the target latency. Call it before {@link #removeAttempt}.
+   */
+  void observeLatency(int cost, long latencyNanos) {
+    averageLatencyNanos += LATENCY_WEIGHT * (latencyNanos - averageLatencyNanos);
+    if (isUsed()) {
+      double maxGrowth = isQueued && limitCost >= INITIAL_COST ? 0 : 2;
+      changeLimit(
+          cost * Math.min(maxGrowth, (double) targetNanos / Math.max(1, latencyNanos) - 1) / 2);
+    }
+  }
+
+  /** Records an attempt that the sequencer's admission has refused. */
+  void observeOverload(int cost) {
+    changeLimit(-cost / 2.0);
+  }
+
+  private void changeLimit(double cost) {
+    limitCost = Math.max(MIN_COST, limitCost + cost);
+  }
+
+  private boolean isUsed() {
+    return 2 * inFlightCost > limitCost;
+  }
+}

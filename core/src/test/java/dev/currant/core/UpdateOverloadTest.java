@@ -1,0 +1,92 @@
+package dev.currant.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.ErrorCode;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Increments in open loop, on a shard whose round trips take 40 ms and whose threads are slow. */
+class UpdateOverloadTest implements RequestCallback<List<UpdateReply>> {
+  private static final int PACKETS_PER_MILLI = 3;
+  private static final int KEY_BYTES = 100;
+  private static final int SUSTAINED_UPDATES_PER_MILLI = 6;
+  private static final List<Update> INCREMENT = List.of(new Update.Increment(null, 1));
+
+  private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<ErrorCode, Integer> failureCounts = new EnumMap<>(ErrorCode.class);
+  private int successCount;
+
+  @BeforeEach
+  void startShard() {
+    shard.runUntilServing();
+    shard.runSteps(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void excessUpdatesGetBusyAndGoodputStays(int senderCount) {
+    shard.maxPacketsPerStep = PACKETS_PER_MILLI;
+    sendUpdates(1_500, SUSTAINED_UPDATES_PER_MILLI, senderCount, Integer.MAX_VALUE);
+    assertThat(failureCounts).isEmpty();
+    sendUpdates(1_000, 3 * SUSTAINED_UPDATES_PER_MILLI, senderCount, Integer.MAX_VALUE);
+    successCount = 0;
+
+    sendUpdates(2_000, 3 * SUSTAINED_UPDATES_PER_MILLI, senderCount, Integer.MAX_VALUE);
+
+    assertThat(failureCounts).containsOnlyKeys(ErrorCode.BUSY);
+    assertThat(successCount).isGreaterThan(2_000 * SUSTAINED_UPDATES_PER_MILLI * 6 / 10);
+  }
+
+  @Test
+  void suddenSaleOfOneKeyAtOneVoterFailsNoUpdate() {
+    sendUpdates(1_000, 60, /* senderCount= */ 1, /* keyCount= */ 1);
+    shard.runSteps(1_000);
+
+    assertThat(failureCounts).isEmpty();
+    assertThat(successCount).isEqualTo(60_000);
+  }
+
+  @Test
+  void suddenLoadWithinTheCapacityFailsNoUpdate() {
+    sendUpdates(1_000, 15, /* senderCount= */ 1, Integer.MAX_VALUE);
+    shard.runSteps(1_000);
+
+    assertThat(failureCounts).isEmpty();
+    assertThat(successCount).isEqualTo(15_000);
+  }
+
+  private void sendUpdates(int durationMillis, int countPerMilli, int senderCount, int keyCount) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (int index = 0; index < countPerMilli; index++) {
+        byte[] key = new byte[KEY_BYTES];
+        new SplittableRandom(random.nextInt(keyCount)).nextBytes(key);
+        MemoryHost host = shard.hosts.get(2 - index % senderCount);
+        host.replica.submitUpdates(key, INCREMENT, new RequestOptions(), this);
+      }
+      shard.runStep();
+    }
+  }
+
+  @Override
+  public void onSuccess(List<UpdateReply> replies) {
+    successCount++;
+  }
+
+  @Override
+  public void onFailure(ErrorCode code, String message) {
+    failureCounts.merge(code, 1, Integer::sum);
+  }
+}
