@@ -25,6 +25,18 @@ public interface BulkWriter extends AutoCloseable {
     void handleFailure(long rowIndex, byte[] key, byte[] value, CurrantException error);
   }
 
+  /** A time-limited right to write, which another process may take over once it has ended. */
+  interface Lease {
+    /** Returns how long the lease lasts from now on. Called on any thread; must not block. */
+    long getRemainingNanos();
+
+    /**
+     * Runs before each attempt of a row, on the thread that calls the writer, and should extend the
+     * lease well before it ends. After an exception, the writer must not be used again.
+     */
+    void renewIfDue() throws InterruptedException;
+  }
+
   /**
    * Starts a write, and blocks while the window is full. The writer keeps both arrays.
    *
@@ -57,6 +69,14 @@ public interface BulkWriter extends AutoCloseable {
    * Long#MAX_VALUE}, the default, sets no condition. See docs/client-protocol.md.
    */
   void setMaxReplacedVersion(long version);
+
+  /**
+   * Ends the deadline of every attempt within {@code lease}, so that a process that was suspended
+   * writes nothing afterwards. Call it before the first row.
+   */
+  default void setLease(Lease lease) {
+    throw new UnsupportedOperationException(getClass() + " does not implement setLease");
+  }
 
   /** Blocks until every row so far is committed or reported. */
   void flushRows() throws InterruptedException;

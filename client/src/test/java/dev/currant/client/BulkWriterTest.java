@@ -26,6 +26,42 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class BulkWriterTest {
 
+  /** The first renewal leaves the lease ended, as if the process had been suspended after it. */
+  @Test
+  void sendsARowOnlyWithADeadlineWithinItsLease() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      AtomicInteger renewalCount = new AtomicInteger();
+      BlockingQueue<Integer> deadlinesMillis = new LinkedBlockingQueue<>();
+      cluster.getNode(0).handler =
+          command -> {
+            List<String> arguments = command.arguments;
+            deadlinesMillis.add(Integer.valueOf(arguments.get(arguments.indexOf("DEADLINE") + 1)));
+            command.replyItems(8, FakeNode.encodeBulk("0000000000000008"));
+          };
+      BulkWriter writer =
+          cluster.connectClient().createBulkWriter((rowIndex, key, value, error) -> {});
+      writer.setLease(
+          new BulkWriter.Lease() {
+            @Override
+            public long getRemainingNanos() {
+              return TimeUnit.SECONDS.toNanos(renewalCount.get() < 2 ? -1 : 12);
+            }
+
+            @Override
+            public void renewIfDue() {
+              renewalCount.incrementAndGet();
+            }
+          });
+
+      writer.writeRow(new byte[1], new byte[1]);
+      writer.close();
+
+      assertThat(renewalCount).hasValue(2);
+      assertThat(writer.getSavedRowCount()).isEqualTo(1);
+      assertThat(deadlinesMillis).singleElement().matches(millis -> millis <= 12_000);
+    }
+  }
+
   @Test
   void savesOrReportsEveryRowAndKeepsOrderPerKey() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 2)) {
@@ -149,7 +185,8 @@ class BulkWriterTest {
       CurrantClient client = cluster.connectClient();
       BlockingQueue<BulkRequest> completions = new LinkedBlockingQueue<>();
       ClientSession session = (ClientSession) client.createSession();
-      BulkBatcher batcher = new BulkBatcher(session, session.getRoutes(), 0, completions::add);
+      BulkBatcher batcher =
+          new BulkBatcher(session, session.getRoutes(), 0, /* lease= */ null, completions::add);
       BulkRow row = new BulkRow(BulkRow.Kind.WRITE, 0, 0, new byte[1], new byte[1]);
       cluster.getNode(0).handler = BulkWriterTest::replyAfterBacklogLatency;
       batcher.addRow(row);

@@ -86,20 +86,19 @@ final class ClusterReader {
     return retrier.retryCall("a read", () -> client.fetchShardGenerations(OPTIONS));
   }
 
-  /** Reads a few keys in one batch. A key without a value gives null. */
-  List<byte @Nullable []> readValuesByQuorum(List<byte[]> keys)
-      throws IOException, InterruptedException {
+  /** Reads a few keys in one batch. */
+  List<ReadResult> readRowsByQuorum(List<byte[]> keys) throws IOException, InterruptedException {
     return retrier.retryCall(
         "a read",
         () -> {
           BatchResult batch =
               retrier.awaitResult(
                   client.getBatchAsync(keys.toArray(byte[][]::new), OPTIONS.withQuorum(true)));
-          List<byte @Nullable []> values = new ArrayList<>();
+          List<ReadResult> rows = new ArrayList<>();
           for (int index = 0; index < keys.size(); index++) {
-            values.add(batch.getResult(index).getValue());
+            rows.add(batch.getResult(index));
           }
-          return values;
+          return rows;
         });
   }
 

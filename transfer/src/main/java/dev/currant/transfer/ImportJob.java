@@ -4,7 +4,6 @@ import dev.currant.client.CurrantClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,10 @@ public final class ImportJob {
 
   private final JobStore store;
   private final JobInput input;
+  private final CheckpointRow checkpointRow;
   private Checkpoint startCheckpoint;
 
-  /** The unfinished jobs that {@link #beginRun} deletes. */
+  /** The unfinished jobs that {@link #tryBeginRun} deletes. */
   private final List<JobInput> replacedJobs;
 
   /** The jobs of files that a pipe must no longer find. They stay resumable by their content. */
@@ -29,12 +29,14 @@ public final class ImportJob {
   private ImportJob(
       JobStore store,
       JobInput input,
+      CheckpointRow checkpointRow,
       Checkpoint startCheckpoint,
       List<JobInput> replacedJobs,
       List<JobInput> unlistedJobs) {
     this.unlistedJobs = unlistedJobs;
     this.store = store;
     this.input = input;
+    this.checkpointRow = checkpointRow;
     this.startCheckpoint = startCheckpoint;
     this.replacedJobs = replacedJobs;
   }
@@ -57,6 +59,9 @@ public final class ImportJob {
     List<JobInput> replacedJobs = new ArrayList<>();
     boolean mayHaveAttemptsInFlight = false;
     List<JobInput> unlistedJobs = new ArrayList<>();
+    // Read first: a new job must not replace a checkpoint that appears after the index was read.
+    CheckpointRow inputRow = store.createCheckpointRow(input);
+    var _ = inputRow.readCheckpoint();
     List<JobInput> jobs = store.findJobs(input);
     if (jobs.stream().filter(input::mayHaveContentOf).count() > 1 && !restarts) {
       throw new IllegalStateException(
@@ -68,7 +73,8 @@ public final class ImportJob {
                   RESTART_REMEDY));
     }
     for (JobInput job : jobs) {
-      Checkpoint checkpoint = store.readCheckpoint(job);
+      CheckpointRow jobRow = store.createCheckpointRow(job);
+      Checkpoint checkpoint = jobRow.readCheckpoint();
       boolean isRerun = input.mayHaveContentOf(job);
       if (!isRerun && !input.hasLocationOf(job)) {
         // Another file that starts with the same key. If an input error ended it, this one follows
@@ -83,7 +89,7 @@ public final class ImportJob {
       if (isRerun && !restarts) {
         Checkpoint existingCheckpoint = requireCheckpoint(checkpoint);
         if (mustResume(input, job, existingCheckpoint)) {
-          return new ImportJob(store, job, existingCheckpoint, List.of(), List.of());
+          return new ImportJob(store, job, jobRow, existingCheckpoint, List.of(), List.of());
         }
       }
       // A pipe may have other rows than a file with the same first key.
@@ -94,6 +100,7 @@ public final class ImportJob {
     return new ImportJob(
         store,
         input,
+        inputRow,
         Checkpoint.createInitial(mayHaveAttemptsInFlight),
         replacedJobs,
         unlistedJobs);
@@ -145,10 +152,13 @@ public final class ImportJob {
     return startCheckpoint;
   }
 
-  /** Call it before the run's first wait, so that a rerun finds this job and no replaced one. */
-  void beginRun() throws IOException, InterruptedException {
-    if (!isResumed()) {
-      store.writeCheckpoint(input, startCheckpoint);
+  /**
+   * Call it before the run's first wait, so that a rerun finds this job and no replaced one.
+   * Returns false if another run has changed the checkpoint since it was read.
+   */
+  boolean tryBeginRun() throws IOException, InterruptedException {
+    if (!isResumed() && !checkpointRow.tryFinishWrite(checkpointRow.startWrite(startCheckpoint))) {
+      return false;
     }
     store.writeIndexRows(
         input, Stream.concat(replacedJobs.stream(), unlistedJobs.stream()).toList());
@@ -157,21 +167,21 @@ public final class ImportJob {
         store.deleteJob(job, input);
       }
     }
+    return true;
   }
 
-  /** Returns whether no other run has changed the checkpoint since {@link #beginRun}. */
-  boolean isStartCheckpointStored() throws IOException, InterruptedException {
-    return startCheckpoint.equals(store.readCheckpoint(input));
+  CheckpointRow getCheckpointRow() {
+    return checkpointRow;
   }
 
   /**
    * Makes a resumed job start at the stored checkpoint. A new job keeps its own, which the next
-   * {@link #beginRun} stores again.
+   * {@link #tryBeginRun} stores again.
    *
    * @throws IllegalStateException if another run has finished or restarted the job
    */
   void adoptLateCheckpoint() throws IOException, InterruptedException {
-    Checkpoint checkpoint = store.readCheckpoint(input);
+    Checkpoint checkpoint = checkpointRow.readCheckpoint();
     if (checkpoint == null) {
       throw createConcurrentRunException();
     }
@@ -181,19 +191,13 @@ public final class ImportJob {
         throw createConcurrentRunException();
       }
       startCheckpoint = checkpoint;
+    } else {
+      startCheckpoint = Checkpoint.createInitial(/* mayHaveAttemptsInFlight= */ true);
     }
   }
 
   static IllegalStateException createConcurrentRunException() {
     return new IllegalStateException(
         "another run of this input is in progress or has just finished; this run wrote no row");
-  }
-
-  void writeCheckpoint(Checkpoint checkpoint) throws IOException, InterruptedException {
-    store.writeCheckpoint(input, checkpoint);
-  }
-
-  CompletableFuture<?> writeCheckpointAsync(Checkpoint checkpoint) {
-    return store.writeCheckpointAsync(input, checkpoint);
   }
 }

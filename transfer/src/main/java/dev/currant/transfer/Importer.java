@@ -6,6 +6,7 @@ import dev.currant.protocol.KeyHash;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -119,7 +120,8 @@ public final class Importer {
             options.purgedKeyPolicy(),
             options.undecidedKeyListener());
     this.job = job;
-    this.checkpointWriter = new CheckpointWriter(job, runtime);
+    this.checkpointWriter = new CheckpointWriter(job.getCheckpointRow(), runtime);
+    sender.setLease(checkpointWriter);
     this.trustsRemovedShards = options.trustsRemovedShards();
     this.batchRowCount = batchRowCount;
     this.rateLimiter = new RateLimiter(runtime, options.maxRowsPerSecond());
@@ -148,6 +150,8 @@ public final class Importer {
       confirmAllRows();
       throw new IllegalArgumentException(
           exception.getMessage() + "; the valid rows before it are saved", exception);
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     } catch (IOException exception) {
       if (sender.isSegmentRefused()) {
         cancelReservation(exception);
@@ -169,18 +173,28 @@ public final class Importer {
 
   /** Returns once the job is recorded, and no attempt of an earlier run can be accepted. */
   private void beginRun() throws IOException, InterruptedException {
-    recordJob();
-    if (job.mayHaveAttemptsInFlight() && !awaitUnchangedCheckpoint()) {
+    if (!tryAcquireJob(job.mayHaveAttemptsInFlight())) {
       // The last checkpoint of a killed run can arrive late. A live run keeps writing further ones.
       job.adoptLateCheckpoint();
-      recordJob();
-      if (!awaitUnchangedCheckpoint()) {
+      if (!tryAcquireJob(/* awaitsLeaseEnd= */ true)) {
         throw ImportJob.createConcurrentRunException();
       }
     }
   }
 
-  private void recordJob() throws IOException, InterruptedException {
+  /** Returns false if another run has changed the checkpoint since this one read it. */
+  private boolean tryAcquireJob(boolean awaitsLeaseEnd) throws IOException, InterruptedException {
+    checkStartGenerations();
+    if (!job.tryBeginRun()) {
+      return false;
+    }
+    if (awaitsLeaseEnd) {
+      runtime.sleepNanos(BulkWriter.WRITE_DEADLINE.toNanos());
+    }
+    return checkpointWriter.tryWriteCheckpoint(job.getStartCheckpoint());
+  }
+
+  private void checkStartGenerations() throws IOException, InterruptedException {
     List<String> generations = cluster.fetchShardGenerations();
     Checkpoint checkpoint = job.getStartCheckpoint();
     generationCheck =
@@ -188,13 +202,6 @@ public final class Importer {
             job.isResumed() ? checkpoint.generations() : generations,
             Objects.requireNonNullElse(checkpoint.formerGenerations(), List.of()));
     generationCheck.advanceTo(generations, trustsRemovedShards);
-    job.beginRun();
-  }
-
-  /** Waits until earlier attempts have expired. Returns false if the checkpoint has changed. */
-  private boolean awaitUnchangedCheckpoint() throws IOException, InterruptedException {
-    runtime.sleepNanos(BulkWriter.WRITE_DEADLINE.toNanos());
-    return job.isStartCheckpointStored();
   }
 
   private void addBoundary(BatchBoundary boundary) {

@@ -1,6 +1,7 @@
 package dev.currant.transfer;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.client.ReadResult;
 import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.Slots;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -34,10 +34,8 @@ final class JobStore {
           .mapToObj(index -> findHashTag(index * (Slots.SLOT_COUNT / INDEX_COPY_COUNT)))
           .toList();
 
-  /** A checkpoint of an earlier release lacks some counts, which are then 0. */
-  private final JsonMapper mapper =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
-
+  private final JsonMapper mapper = new JsonMapper();
+  private final TransferRuntime runtime;
   private final String namespace;
   private final CurrantClient client;
   private final ClusterReader reader;
@@ -46,31 +44,21 @@ final class JobStore {
   JobStore(CurrantClient client, TransferRuntime runtime, String userName) {
     this.namespace = JobKeys.formatNamespace(userName);
     this.client = client;
+    this.runtime = runtime;
     this.reader = new ClusterReader(client, runtime);
     this.retrier = new CallRetrier(runtime);
   }
 
   /** Returns the jobs that share a name with {@code input}, in the order of its names. */
   List<JobInput> findJobs(JobInput input) throws IOException, InterruptedException {
-    return reader.readValuesByQuorum(listIndexKeys(input)).stream()
-        .flatMap(value -> parseJobs(value).stream())
+    return reader.readRowsByQuorum(listIndexKeys(input)).stream()
+        .flatMap(row -> parseJobs(row.getValue()).stream())
         .distinct()
         .toList();
   }
 
-  @Nullable Checkpoint readCheckpoint(JobInput job) throws IOException, InterruptedException {
-    byte[] value = reader.readValuesByQuorum(List.of(createCheckpointKey(job))).getFirst();
-    return value == null ? null : mapper.readValue(value, Checkpoint.class);
-  }
-
-  void writeCheckpoint(JobInput job, Checkpoint checkpoint)
-      throws IOException, InterruptedException {
-    writeRows(List.of(createCheckpointKey(job)), mapper.writeValueAsBytes(checkpoint));
-  }
-
-  /** Makes one attempt, and does not wait for it. */
-  CompletableFuture<?> writeCheckpointAsync(JobInput job, Checkpoint checkpoint) {
-    return writeRowAsync(createCheckpointKey(job), mapper.writeValueAsBytes(checkpoint));
+  CheckpointRow createCheckpointRow(JobInput job) {
+    return new CheckpointRow(client, runtime, createCheckpointKey(job));
   }
 
   /** Lists {@code job} under each of its names, and removes {@code formerJobs} from those. */
@@ -93,10 +81,10 @@ final class JobStore {
   private void updateIndexRows(JobInput job, UnaryOperator<Stream<JobInput>> update)
       throws IOException, InterruptedException {
     List<byte[]> keys = listIndexKeys(job);
-    List<byte @Nullable []> values = reader.readValuesByQuorum(keys);
+    List<ReadResult> rows = reader.readRowsByQuorum(keys);
     Map<List<JobInput>, List<byte[]>> keysByJobs = new LinkedHashMap<>();
     for (int index = 0; index < keys.size(); index++) {
-      List<JobInput> oldJobs = parseJobs(values.get(index));
+      List<JobInput> oldJobs = parseJobs(rows.get(index).getValue());
       List<JobInput> newJobs = update.apply(oldJobs.stream()).distinct().toList();
       if (!newJobs.equals(oldJobs)) {
         keysByJobs.computeIfAbsent(newJobs, _ -> new ArrayList<>()).add(keys.get(index));

@@ -75,6 +75,10 @@ final class RowSender {
     this.attemptExpiryNanos = runtime.getMonotonicNanos();
   }
 
+  void setLease(BulkWriter.Lease lease) {
+    writer.setLease(lease);
+  }
+
   /** Settles all rows so far, and then fetches bounds that cover them. */
   void startSegment() throws IOException, InterruptedException {
     flushRows();

@@ -1,5 +1,6 @@
 package dev.currant.transfer;
 
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,11 @@ public interface TransferRuntime {
 
   default long getWallNanos() {
     return TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+  }
+
+  /** Returns a text that no other call returns, in any process. */
+  default String createRunId() {
+    return UUID.randomUUID().toString();
   }
 
   /** Returns at once if {@code durationNanos} is not positive. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.protocol.Slots;
 import dev.currant.transfer.MockNode.Outcome;
+import dev.currant.transfer.format.RowReader;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -321,10 +322,33 @@ class ImportJobTest extends ImportFixture {
     expiryWaitAction =
         () -> {
           restarts = true;
-          assertThatCode(() -> openJob().beginRun()).doesNotThrowAnyException();
+          assertThatCode(() -> openJob().tryBeginRun()).doesNotThrowAnyException();
         };
     assertThatThrownBy(() -> importRows("a1", "b1")).hasMessageContaining("another run");
     assertThat(node.getValue("a")).isEqualTo("live");
+  }
+
+  /** The first run writes no checkpoint while it waits after UNKNOWN. */
+  @Test
+  void suspendedRunSendsNoRowAfterAnotherHasTakenOver() throws Exception {
+    allowsReadAhead = false;
+    batchRowCount = 2;
+    node.outcomes =
+        _ -> {
+          node.outcomes = _ -> Outcome.COMMITTED;
+          return Outcome.UNKNOWN_LOST;
+        };
+    RowReader rows = createReader("a1", "b1", "c1", "d1");
+    expiryWaitAction =
+        () -> {
+          expiryWaitAction = () -> {};
+          assertThatCode(() -> importRows("a1", "b1", "c1", "d1")).doesNotThrowAnyException();
+          node.setValue("d", "live");
+        };
+
+    assertThatThrownBy(() -> importRows(rows)).hasMessageContaining("taken this job over");
+
+    assertThat(getValues("a", "b", "c", "d")).containsExactly("a1", "b1", "c1", "live");
   }
 
   /** Bug 1115. */

@@ -91,6 +91,7 @@ final class MockNode implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final Map<String, Stored> rows = new ConcurrentHashMap<>();
+  private final Map<String, Long> jobVersions = new ConcurrentHashMap<>();
   private final AtomicLong clock = new AtomicLong(Versions.FIRST_LIVE_VERSION);
   private final boolean discardsRows;
 
@@ -238,8 +239,15 @@ final class MockNode implements AutoCloseable {
                   .map(key -> executeWrite(key, null, command))
                   .collect(Collectors.joining())
               + token;
-      case "CSET" -> writeJobRow(command.get(1), command.get(2), token);
+      case "CSET" ->
+          command.contains("IFVERSION")
+                  && !command
+                      .get(4)
+                      .equals(Versions.formatVersion(getJobRow(command.get(1)).version()))
+              ? "-CONFLICT IFVERSION does not match\r\n"
+              : writeJobRow(command.get(1), command.get(2), token);
       case "CDEL" -> writeJobRow(command.get(1), null, token);
+      case "CGET" -> "*5" + formatItem(command.get(1), false).substring(2) + token;
       case "CUPDATE" -> executeStore(command.subList(3, 7)) + token;
       case "HEALTH" -> "+READY " + clock.get() + "\r\n";
       case "GENERATION" -> formatBulk(generation);
@@ -277,7 +285,12 @@ final class MockNode implements AutoCloseable {
       return UNKNOWN_REPLY;
     }
     jobRows.compute(key, (_, _) -> value);
-    return "*2\r\n" + formatBulk(Versions.formatVersion(clock.get())) + token;
+    jobVersions.put(key, clock.addAndGet(8));
+    return "*2\r\n" + formatBulk(Versions.formatVersion(jobVersions.get(key))) + token;
+  }
+
+  private Stored getJobRow(String key) {
+    return new Stored(jobRows.get(key), jobVersions.getOrDefault(key, Versions.NEVER_WRITTEN));
   }
 
   private String formatShard(int firstSlot, int lastSlot, String nodeId) {
@@ -332,8 +345,7 @@ final class MockNode implements AutoCloseable {
   }
 
   private String formatItem(String key, boolean withMetadata) {
-    String jobValue = jobRows.get(key);
-    Stored row = jobValue == null ? getRow(key) : new Stored(jobValue, clock.get());
+    Stored row = JobKeys.isJobKey(key.getBytes(ISO_8859_1)) ? getJobRow(key) : getRow(key);
     return "*4\r\n"
         + (withMetadata
             ? "*6\r\n%s:0\r\n:0\r\n:%d\r\n:-1\r\n:%d\r\n"

@@ -33,6 +33,7 @@ public final class BulkBatcher {
   private final SlotRoutes routes;
   private final Request.Owner dispatcher;
   private final SessionTokens session;
+  private final BulkWriter.@Nullable Lease lease;
   private final Consumer<BulkRequest> completionListener;
   private final AtomicInteger unhandledCompletionCount = new AtomicInteger();
 
@@ -46,7 +47,9 @@ public final class BulkBatcher {
       ClientSession session,
       SlotRoutes routes,
       int shardIndex,
+      BulkWriter.@Nullable Lease lease,
       Consumer<BulkRequest> completionListener) {
+    this.lease = lease;
     this.routes = routes;
     this.dispatcher = session.getDispatcher(shardIndex);
     this.session = session.tokens;
@@ -90,7 +93,13 @@ public final class BulkBatcher {
     }
     waitingBytes -= sizeBytes;
     inFlightCount++;
-    return new BulkRequest(dispatcher, session, rows, sizeBytes);
+    if (lease == null) {
+      return new BulkRequest(dispatcher, session, rows, sizeBytes);
+    }
+    // The clock is read first, so that a suspension in between only shortens the deadline.
+    long nowNanos = dispatcher.getShard().clock.getNanos();
+    return new BulkRequest(
+        dispatcher, session, rows, sizeBytes, nowNanos, lease.getRemainingNanos());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.

@@ -70,6 +70,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** The first throwable of the listener, until a public method has done its work and throws it. */
   private @Nullable Throwable listenerFailure;
 
+  private @Nullable Lease lease;
   private boolean listenerRunning;
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
@@ -113,7 +114,8 @@ public final class WindowedBulkWriter implements BulkWriter {
   private List<BulkBatcher> createBatchers() {
     return IntStream.range(0, routes.getShardCount())
         .mapToObj(
-            shardIndex -> new BulkBatcher(session, routes, shardIndex, completedRequests::add))
+            shardIndex ->
+                new BulkBatcher(session, routes, shardIndex, lease, completedRequests::add))
         .toList();
   }
 
@@ -157,6 +159,15 @@ public final class WindowedBulkWriter implements BulkWriter {
       throw new IllegalArgumentException("version is " + version + "; it must not be negative");
     }
     maxReplacedVersion = version;
+  }
+
+  @Override
+  public void setLease(Lease newLease) {
+    if (nextRowIndex > 0) {
+      throw new IllegalStateException("setLease must precede the first row");
+    }
+    lease = newLease;
+    batchers = createBatchers();
   }
 
   private void addRow(BulkRow.Kind kind, byte[] key, byte[] value, KeyAttributes attributes)
@@ -281,7 +292,10 @@ public final class WindowedBulkWriter implements BulkWriter {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.
-  private void sendRow(BulkRow row) {
+  private void sendRow(BulkRow row) throws InterruptedException {
+    if (lease != null) {
+      lease.renewIfDue();
+    }
     KeySequencer.Group group = row.group;
     if (group == null) {
       // A backfill loses to other writes in any order, so it follows only other backfills.

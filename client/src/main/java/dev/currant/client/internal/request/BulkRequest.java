@@ -12,8 +12,10 @@ import dev.currant.protocol.Versions;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,36 @@ public final class BulkRequest extends Request {
   private final CallFuture<BulkRequest> future = new CallFuture<>(/* executor= */ null);
 
   public BulkRequest(Owner owner, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
-    super(owner, session, OPTIONS, sizeBytes);
+    this(owner, session, rows, sizeBytes, OPTIONS);
+  }
+
+  /** Creates a request whose deadline is at most {@code maxTimeoutNanos} after {@code nowNanos}. */
+  public BulkRequest(
+      Owner owner,
+      SessionTokens session,
+      List<BulkRow> rows,
+      int sizeBytes,
+      long nowNanos,
+      long maxTimeoutNanos) {
+    this(owner, session, rows, sizeBytes, limitDeadline(maxTimeoutNanos));
+    deadlineNanos = Math.min(deadlineNanos, nowNanos + maxTimeoutNanos);
+  }
+
+  private BulkRequest(
+      Owner owner,
+      SessionTokens session,
+      List<BulkRow> rows,
+      int sizeBytes,
+      RequestOptions options) {
+    super(owner, session, options, sizeBytes);
     this.rows = rows;
     this.errors = new @Nullable CurrantException[rows.size()];
+  }
+
+  private static RequestOptions limitDeadline(long maxTimeoutNanos) {
+    long millis =
+        Math.min(OPTIONS.getDeadlineMillis(), TimeUnit.NANOSECONDS.toMillis(maxTimeoutNanos));
+    return OPTIONS.withDeadline(Duration.ofMillis(Math.max(1, millis)));
   }
 
   @Override

@@ -98,6 +98,16 @@ final class BlockingProcess implements Platform, TransferRuntime {
   }
 
   @Override
+  public long getWallNanos() {
+    return machine.getWallMillis() * MILLISECOND;
+  }
+
+  @Override
+  public String createRunId() {
+    return Long.toHexString(machine.getRandom().nextLong());
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return machine.getNanos();
   }
