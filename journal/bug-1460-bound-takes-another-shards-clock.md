@@ -15,5 +15,9 @@ The first guess was a bound from the old slot map, [an earlier lead](bug-import-
 Each range's scan carries an empty token, and has its own `SessionTokens` for the reply. A scan waits until its replica is current, so it needs no token to cover the acknowledged writes.
 `VersionBoundTest` has a test for each of the two paths, and both failed first. The seed passes at b3d50866 with the fix.
 
-## What stays
-By reading: if a client's slot map is outdated and a range now spans two shards, the whole range gets the clock of its first slot's shard. That matters only if their clocks differ by more than a write takes.
+## An outdated slot map
+By reading: if a range of the client's slot map spanned two shards, all of it got the clock of its first slot's shard. A resumed import could then replace a live write, or skip a row.
+
+Fetching the topology again after the scans would only narrow that window, since a node publishes a move up to 10 ms late. Instead, the scan now has `COUNT 0`, and its cursor says where the slots of the answering shard end. The client scans again from there. A node of 0.3.0 refuses that count, and gets the earlier scan.
+
+The tests are `VersionBoundTest.rangeOfAnOutdatedSlotMapGetsTheClockOfEachOwner` and `CommandsTest.emptyPageEndsWithTheSlotsOfItsShard`. It was not shown on real processes.

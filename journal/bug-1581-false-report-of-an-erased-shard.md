@@ -10,6 +10,8 @@
 
 Asking those shards too was rejected: one that is being removed may be stopped, and would fail the import.
 
+The simulation's erasure gave the shard a new identity without the loss that `cluster init --force` records, so seeds 979 and 1251 then took it for an added shard. It now records that loss too.
+
 **What stays.** A shard that lost writes before it got its first slots during the job still stops the import. Its generation does not say when that loss was, and the error is the safe answer.
 
 **Tests.** The seed passes. `ImportJobTest.acceptsAShrinkAndAGrowthOnlyWithTheOption` and `acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince`.

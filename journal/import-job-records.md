@@ -73,7 +73,6 @@ All by reasoning.
 - A loss is missed if its shard is added, loses rows and is removed again between two runs, or loses rows and is removed within one segment of a running import.
 - If all 8 index slots lose the job, as when the whole cluster is erased, the rerun is a first run. It loads every row.
 - A run that is killed between deleting its record and exiting looks interrupted, but has finished.
-- A second run notices the first only if that writes a checkpoint during the wait of 20 s, and [again during a second one](bug-1114-seed-expires-a-key-early.md). Excluding it for certain needs a compare-and-set.
 - A pipe whose first key differs is another job.
 
 ## Simulation

@@ -5,6 +5,7 @@ import static dev.currant.client.FakeNode.encodeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.Socket;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +79,41 @@ class VersionBoundTest {
 
       assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE).values())
           .containsExactly(OTHER_SHARD_CLOCK, 807L, 807L, 807L);
+    }
+  }
+
+  @Test
+  void rangeOfAnOutdatedSlotMapGetsTheClockOfEachOwner() throws Exception {
+    String movedCursor = Long.toString(5000L << Integer.SIZE);
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.getNode(0).handler =
+          command -> {
+            boolean isMoved = command.arguments.get(1).equals(movedCursor);
+            String token = FakeCluster.formatToken(isMoved ? OTHER_SHARD_CLOCK : 807);
+            command.replyRaw(
+                encodeArray(
+                    encodeBulk(isMoved ? "0" : movedCursor), encodeArray(), encodeBulk(token)));
+          };
+
+      assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE))
+          .isEqualTo(Map.of(0, 807L, 5000, OTHER_SHARD_CLOCK));
+    }
+  }
+
+  @Test
+  void boundsComeFromANodeThatRefusesAnEmptyPage() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.getNode(0).handler =
+          command -> {
+            if (command.getOption("COUNT").equals("0")) {
+              command.replyError("ERR COUNT is 0");
+            } else {
+              answerScan(command, 807);
+            }
+          };
+
+      assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE))
+          .isEqualTo(Map.of(0, 807L));
     }
   }
 

@@ -359,6 +359,16 @@ final class CommandsTest {
   }
 
   @Test
+  void emptyPageEndsWithTheSlotsOfItsShard() throws IOException {
+    String secondShardCursor = Long.toString(8192L << Integer.SIZE);
+    for (List<String> cursors :
+        List.of(List.of("0", secondShardCursor), List.of(secondShardCursor, "0"))) {
+      Object page = client.getList("TAG", "1", "CSCAN", cursors.getFirst(), "COUNT", "0").get(1);
+      assertThat(TestClient.castList(page)).startsWith(cursors.getLast(), List.of());
+    }
+  }
+
+  @Test
   void scanCoversAllShardsFromAnyNode() throws IOException {
     Set<Object> expected = new HashSet<>();
     for (int index = 0; index < 300; index++) {

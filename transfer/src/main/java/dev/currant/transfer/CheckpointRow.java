@@ -89,7 +89,7 @@ final class CheckpointRow {
     try {
       recordWrite(write, retrier.awaitResult(startAttempt(write.value())).version());
     } catch (CurrantException.ConflictException conflict) {
-      throw CurrantException.createForCode(ErrorCode.BUSY, conflict.getMessage());
+      throw CurrantException.createForCode(ErrorCode.BUSY, "the row's version keeps changing");
     } catch (CurrantException.InvalidRequestException refusal) {
       // Feature level 1 has no updates. Only the read above then guards the write.
       recordWrite(

@@ -351,6 +351,20 @@ class ImportJobTest extends ImportFixture {
     assertThat(getValues("a", "b", "c", "d")).containsExactly("a1", "b1", "c1", "live");
   }
 
+  /** Known issue: see journal/import-after-an-unseen-end.md. The producer dies after a row. */
+  @Test
+  void expectedFailureRerunOfAPipeThatLookedCompleteReplacesALaterWrite() throws Exception {
+    input = PIPE;
+    importRows("a1");
+    openJob().deleteRecord();
+    node.setValue("a", "live");
+
+    importRows("a1", "b1");
+
+    assertThatThrownBy(() -> assertThat(node.getValue("a")).isEqualTo("live"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** Bug 1115. */
   @ParameterizedTest
   @CsvSource({"false, live", "true, c1"})

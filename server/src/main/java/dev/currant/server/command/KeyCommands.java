@@ -300,7 +300,8 @@ final class KeyCommands {
       }
       optionParser.requireValue(index);
       if (option.equals("COUNT")) {
-        rowLimit = arguments.parseInteger(index + 1, "COUNT", 1, Long.MAX_VALUE);
+        int minRowLimit = withToken && settings.tagged ? 0 : 1;
+        rowLimit = arguments.parseInteger(index + 1, "COUNT", minRowLimit, Long.MAX_VALUE);
       } else if (option.equals("MATCH")) {
         KeyLimits.getKeyLength(arguments, index + 1);
         pattern = arguments.copyBytes(index + 1);

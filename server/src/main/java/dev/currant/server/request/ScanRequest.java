@@ -172,6 +172,9 @@ public final class ScanRequest extends ShardPageRequest {
 
   /** Runs on a worker thread. */
   private Page readPage(LocalReplicaView replica, int endSlot) throws IOException {
+    if (query.rowLimit() == 0) {
+      return new Page(((long) endSlot << Integer.SIZE) % END_CURSOR, new ArrayList<>());
+    }
     ScanPage page =
         replica.instance().storage().scanner().scanRows(cursor, endSlot, query.rowLimit());
     List<Entry> rows = new ArrayList<>(page.rows());

@@ -219,8 +219,21 @@ public final class ClientSession implements Session {
 
   /** A scan waits until its replica is current, so its token covers the whole shard. */
   public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
+    try {
+      return scanVersionBounds(options, /* rowLimit= */ 0);
+    } catch (CurrantException.InvalidRequestException refusedLimit) {
+      // During an upgrade, some nodes still run release 0.3.0.
+      return scanVersionBounds(options, /* rowLimit= */ 1);
+    }
+  }
+
+  /**
+   * With a {@code rowLimit} of 0, a scan's cursor says where the slots of the shard that answered
+   * end. The slot map may be outdated, so the rest of a range can need another scan.
+   */
+  private NavigableMap<Integer, Long> scanVersionBounds(RequestOptions options, int rowLimit) {
     SlotRoutes routes = getRoutes();
-    Map<Integer, ScanRequest> scansByFirstSlot = new TreeMap<>();
+    NavigableMap<Integer, ScanRequest> scansByFirstSlot = new TreeMap<>();
     Map<ShardDispatcher, ScanRequest> lastScansByDispatcher = new HashMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       ShardDispatcher dispatcher = findDispatcher(routes, slot);
@@ -230,23 +243,40 @@ public final class ClientSession implements Session {
         if (previousScan != null) {
           context.platform.awaitResult(previousScan.getFuture());
         }
-        SessionTokens rangeTokens =
-            SessionTokens.createReceiveOnly(context.topology, routes.generation);
-        ScanRequest scan =
-            new ScanRequest(dispatcher, rangeTokens, options, (long) slot << Integer.SIZE, 1);
+        ScanRequest scan = startBoundScan(routes, slot, options, rowLimit);
         lastScansByDispatcher.put(dispatcher, scan);
         scansByFirstSlot.put(slot, scan);
-        var unused = submitRequest(routes, scan);
       }
     }
     NavigableMap<Integer, Long> bounds = new TreeMap<>();
-    scansByFirstSlot.forEach(
-        (slot, scan) -> {
-          context.platform.awaitResult(scan.getFuture());
-          long clock = scan.session.getFloorClock(scan.getShard());
-          bounds.put(slot, clock | Versions.REPLICA_INDEX_MASK);
-        });
+    while (!scansByFirstSlot.isEmpty()) {
+      Map.Entry<Integer, ScanRequest> first = scansByFirstSlot.pollFirstEntry();
+      ScanRequest scan = first.getValue();
+      int nextSlot =
+          (int) (context.platform.awaitResult(scan.getFuture()).nextCursor() >>> Integer.SIZE);
+      long clock = scan.session.getFloorClock(scan.getShard());
+      bounds.put(first.getKey(), clock | Versions.REPLICA_INDEX_MASK);
+      int endSlot = scansByFirstSlot.isEmpty() ? Slots.SLOT_COUNT : scansByFirstSlot.firstKey();
+      if (rowLimit == 0 && nextSlot > first.getKey() && nextSlot < endSlot) {
+        scansByFirstSlot.put(nextSlot, startBoundScan(routes, nextSlot, options, rowLimit));
+      }
+    }
     return bounds;
+  }
+
+  private ScanRequest startBoundScan(
+      SlotRoutes routes, int slot, RequestOptions options, int rowLimit) {
+    SessionTokens rangeTokens =
+        SessionTokens.createReceiveOnly(context.topology, routes.generation);
+    ScanRequest scan =
+        new ScanRequest(
+            findDispatcher(routes, slot),
+            rangeTokens,
+            options,
+            (long) slot << Integer.SIZE,
+            rowLimit);
+    var unused = submitRequest(routes, scan);
+    return scan;
   }
 
   public List<String> fetchShardGenerations(RequestOptions options) {

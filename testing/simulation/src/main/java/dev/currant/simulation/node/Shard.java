@@ -2,6 +2,7 @@ package dev.currant.simulation.node;
 
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Generation;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
@@ -36,19 +37,23 @@ public final class Shard {
     this.keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
     for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
-      nodes.getLast().getDisk().joinNewShard(Generation.UPGRADED_IDENTITY);
+      nodes
+          .getLast()
+          .getDisk()
+          .joinNewShard(PurgeState.NONE.replaceIdentity(Generation.UPGRADED_IDENTITY));
     }
   }
 
   /** Reboots every node with an empty disk, which {@code cluster init --force} has initialized. */
   public void eraseDisks() {
+    long wallNanos = getNode(0).getClock().getWallNanos();
     long identity =
-        Generation.drawIdentity(
-            Generation.UPGRADED_IDENTITY, getNode(0).getClock().getWallNanos(), context.random());
+        Generation.drawIdentity(Generation.UPGRADED_IDENTITY, wallNanos, context.random());
     for (Node node : nodes) {
       node.rebootMachine();
       node.replaceDisk(new Disk(scenario.keyCount));
-      node.getDisk().joinNewShard(identity);
+      node.getDisk()
+          .joinNewShard(PurgeState.NONE.replaceIdentity(identity).addTotalLoss(wallNanos));
     }
   }
 

@@ -82,8 +82,8 @@ public final class Disk {
   }
 
   /** Makes this empty disk that of a member of a shard that has just been created. */
-  public void joinNewShard(long identity) {
-    purgeState = PurgeState.NONE.replaceIdentity(identity);
+  public void joinNewShard(PurgeState initialState) {
+    purgeState = initialState;
     hasShardData = true;
   }
 
