@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading.
 
-**Symptom.** A rerun takes a job over if its checkpoint has not changed for 20 s. If the first run was only suspended, it went on afterwards, and its rows replaced what applications had written since the rerun. Its checkpoints could also replace the rerun's.
+**Symptom.** A rerun takes a job over if its checkpoint has not changed for 20 s. If the first run was only suspended, it went on afterwards, and its rows replaced what applications had written since the rerun. With `SIGSTOP` on real processes, 0.3.0 did that in one run of one; this build stopped, and replaced none of 3,000 keys. Its checkpoints could also replace the rerun's.
 
 **Cause.** Nothing told a run that it had lost the job.
 
