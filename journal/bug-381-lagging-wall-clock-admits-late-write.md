@@ -13,9 +13,12 @@ The next model tester killed a voter, which left no majority. With c0's clock 30
 
 **Fix.** Those rules corrected nothing while the node was not serving or heard no voter, and without a majority a wrong clock could hide a delay of over 10 minutes.
 `VoterWallClocks` now computes an age by each clock, and discards the impossible ones individually: see [bug 380](bug-380-lagging-majority-admits-late-write.md). It works in every state of the replica,
-and keeps a silent voter's last reading against the [interval clock](interval-clock.md). A node whose replica has heard no voter since it opened still has only its own wall clock; `WriteAgeTest` has that as an expected failure.
+and keeps a silent voter's last reading against the [interval clock](interval-clock.md).
 
-**Tests.** `WriteAgeTest`, and the cases `local` and `dead_voter_*` of `late_write_beside_lagging_wall_clock.py`. Its case `isolated` fails at e6180f52.
+**Last case.** A node that has heard no voter since it started has only its own wall clock. It does not serve then, but it forwards. So it now gives such a write a `BEFORE` of its `CLOCK` plus its timeout, which the coordinator checks by the shard's time.
+Waiting until a voter is heard would have failed the writes of a node that is still opening its disk, or whose own shard is down. In that state, a client whose clock lags the shard's time by more than the timeout gets `UNAVAILABLE`.
+
+**Tests.** `LateFirstWriteTest` replaces the expected failure of `WriteAgeTest`, which checked only the age. `WriteAgeTest`, and the cases `local` and `dead_voter_*` of `late_write_beside_lagging_wall_clock.py`. Its case `isolated` fails at e6180f52.
 
 **Cost.** By reasoning, if two of three wall clocks lead, the third node now refuses a connection's first writes too. A lagging node also refuses those of a client that shares its clock.
 With two regions or beside a dead voter, one leading clock now causes the refusals of [bug 219](bug-219-leading-wall-clock-refuses-writes.md) at both nodes.

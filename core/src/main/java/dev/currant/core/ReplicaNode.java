@@ -304,6 +304,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public boolean lacksVoterWallClocks() {
+    return local.wallClocks.lacksReadings();
+  }
+
+  @Override
   public long getShardLeadMillis() {
     return local.deadlineClock.getShardLeadMillis(local.getNowNanos());
   }

@@ -171,6 +171,9 @@ public interface Replica {
   /** Returns how long ago the client sent {@code write}. Works in every state. Thread-safe. */
   long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write);
 
+  /** Returns whether {@link #estimateWriteAgeNanos} lacks all other voters' clocks. Thread-safe. */
+  boolean lacksVoterWallClocks();
+
   /** Returns the highest purge bound that the replica knows, committed or not. Thread-safe. */
   long getPurgeBound();
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,14 @@ public final class VoterWallClocks {
     private boolean canHaveAge(long ageNanos) {
       return ageNanos >= -timeoutNanos / 2 && ageNanos <= MAX_NETWORK_DELAY_NANOS;
     }
+  }
+
+  /** Returns whether the shard has other voters, and none of their wall clocks is known. */
+  public boolean lacksReadings() {
+    boolean isOnlyVoter = localIndex == 0 && readingsByVoter.length() == 1;
+    return !isOnlyVoter
+        && IntStream.range(0, readingsByVoter.length())
+            .allMatch(voterIndex -> readingsByVoter.get(voterIndex) == null);
   }
 
   /** Returns the write's age, or 0 if no clock gives a possible one. */

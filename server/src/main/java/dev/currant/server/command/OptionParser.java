@@ -133,12 +133,22 @@ final class OptionParser {
         throw createUnknownOptionError(index, commandOptions.listOptionNames());
       }
     }
-    if (write
-        && clientClockNanos != NO_CLOCK
-        && settings.options.beforeClock == WriteFence.NO_BEFORE_CLOCK) {
+    boolean hasUnknownAge =
+        write
+            && clientClockNanos != NO_CLOCK
+            && settings.options.beforeClock == WriteFence.NO_BEFORE_CLOCK
+            && !session.clockBaseline.isEstablished(settings.arrivalNanos);
+    long timeoutNanos = settings.options.timeoutNanos;
+    if (hasUnknownAge) {
       chargeInitialAge(session);
     }
     chargeQueuedTime(write);
+    if (hasUnknownAge && dispatcher.lacksVoterWallClocks()) {
+      // The local wall clock may lag. The write's coordinator checks this by the shard's time.
+      settings.options.beforeClock = Math.min(clientClockNanos, Long.MAX_VALUE / 2) + timeoutNanos;
+      settings.hasImplicitBefore = true;
+      isRepeatable = false;
+    }
     if (isRepeatable) {
       repeatedOptions.cacheOptions(firstIndex, write, settings);
     }
@@ -285,9 +295,6 @@ final class OptionParser {
 
   private void chargeInitialAge(ClientSession session) {
     ClientClockBaseline baseline = session.clockBaseline;
-    if (baseline.isEstablished(settings.arrivalNanos)) {
-      return;
-    }
     long connectionAgeNanos =
         baseline.getFirstArrivalNanos() - session.activity.openedNanos + queuedNanos;
     long ageNanos =

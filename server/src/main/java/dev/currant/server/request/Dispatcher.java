@@ -112,6 +112,12 @@ public final class Dispatcher implements KeyLane.Runner {
     return replica == null ? 0 : replica.getShardLeadMillis();
   }
 
+  /** Returns whether {@link #estimateWriteAgeNanos} may rest on one wall clock of several. */
+  public boolean lacksVoterWallClocks() {
+    Replica replica = shard.getReplica();
+    return replica == null || replica.lacksVoterWallClocks();
+  }
+
   public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {
     Replica replica = shard.getReplica();
     return replica == null

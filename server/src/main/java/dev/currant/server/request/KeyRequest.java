@@ -68,7 +68,8 @@ abstract class KeyRequest extends PendingReply {
 
   /** With {@code BEFORE}, the client itself orders its later writes after this one. */
   final boolean hasBeforeClock() {
-    return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK;
+    return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK
+        && !settings.hasImplicitBefore;
   }
 
   /** Returns true if all operations are writes whose versions the reply does not show. */

@@ -80,6 +80,9 @@ public final class RequestSettings {
   /** Names a forwarded write for {@code CANCELWRITE}, or is {@link #NO_WRITE_ID}. */
   public long writeId;
 
+  /** Whether this node, and not the client, has set the write's {@code BEFORE}. */
+  public boolean hasImplicitBefore;
+
   /** The deadline that a plain write gives its row. */
   public Expiry expiry = Expiry.NONE;
 
@@ -112,6 +115,7 @@ public final class RequestSettings {
     explicitDeadline = false;
     originClockId = NO_ORIGIN_CLOCK;
     writeId = NO_WRITE_ID;
+    hasImplicitBefore = false;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.awaitsOwnWrites = false;
@@ -225,6 +229,7 @@ public final class RequestSettings {
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;
     copy.writeId = writeId;
+    copy.hasImplicitBefore = hasImplicitBefore;
     copy.expiry = expiry;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;

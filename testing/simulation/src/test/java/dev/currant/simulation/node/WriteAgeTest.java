@@ -62,18 +62,6 @@ class WriteAgeTest {
     assertTrueAge(FAR_NODE, /* delaySeconds= */ 3, /* connectionAgeSeconds= */ 0);
   }
 
-  /** An expected failure: see journal/bug-381-lagging-wall-clock-admits-late-write.md. */
-  @Test
-  void knownIssueNodeThatHasHeardNoVoterMissesADelay() {
-    startShard(0, 0, -3);
-    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
-    shard.killNode(FAR_NODE, 0);
-    shard.runFor(2000);
-
-    assertThat(estimateAgeNanos(FAR_NODE, /* delaySeconds= */ 3, /* connectionAgeSeconds= */ 0))
-        .isLessThan(100 * MILLISECOND);
-  }
-
   /** The wall clock seems to lead until a peer has echoed a packet from after the stop. */
   @Test
   void stopOfTheMonotonicClockHidesNoDelay() {
