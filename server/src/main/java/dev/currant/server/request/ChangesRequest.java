@@ -298,7 +298,15 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void completeLocalPage(LocalReplicaView replica, ChangeCursor next, List<Entry> stored) {
     List<Entry> rows = new ArrayList<>(stored);
-    readOverdueRows(replica, rows, () -> completePage(next, rows));
+    readOverdueRows(replica, rows, () -> completeSettledPage(replica, next, rows));
+  }
+
+  private void completeSettledPage(LocalReplicaView replica, ChangeCursor next, List<Entry> rows) {
+    new SettledRowWaits(() -> completePage(next, rows), this::handleFailure)
+        .startWaits(
+            replica.reader(),
+            settings.options.awaitsSettledEntries ? rows : List.of(),
+            deadlineNanos - dispatcher.getClock().getMonotonicNanos());
   }
 
   private void handleExpiry() {

@@ -94,7 +94,7 @@ final class OrderPromises {
       rules.add(
           createRealTimeRule(
               "TOKENLESS_ORDER",
-              OrderPromises::isHeldRead,
+              OrderPromises::isTokenlessRead,
               access ->
                   (isTokenlessRead(access) && !mayMissClockStop(access))
                       || access.outcome == Outcome.ACKNOWLEDGED));
@@ -111,7 +111,7 @@ final class OrderPromises {
               "REGION_ORDER",
               access -> findPlainReadRegion(access, scenario),
               /* inCommandOrder= */ false,
-              OrderPromises::isHeldRead,
+              OrderPromises::isTokenlessRead,
               access -> !mayMissClockStop(access)));
     }
     return rules;
@@ -155,13 +155,6 @@ final class OrderPromises {
     ServerMachine node = write.command.getConnection().node;
     return Versions.getCoordinatorIndex(write.minVersion) == node.getNodeIndex()
         && !write.command.getConnection().halfClosed;
-  }
-
-  /** {@code CHANGES} and the count of {@code DEL} may report a row before its due time. */
-  private static boolean isHeldRead(KeyAccess access) {
-    return isTokenlessRead(access)
-        && !access.command.isWrite()
-        && !access.command.name.equals("CHANGES");
   }
 
   private static boolean isTokenlessRead(KeyAccess access) {

@@ -196,6 +196,36 @@ final class RequestFaultTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void plainReadIsNotOlderThanAnEarlierPageOfChanges(int readerShardIndex) {
+    Scenario replicas = new Scenario(1, 3, 2);
+    replicas.setRoundTripsMillis(12, 70, 62);
+    try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
+      servers.runUntilMillis(2000);
+      String key = servers.findKey(0);
+      RespConnection feed = servers.connectTo(readerShardIndex, 0);
+      RespConnection farReader = servers.connectTo(0, 2);
+      CompletableFuture<RespValue> page = servers.sendCommand(feed, "CHANGES", "NOW");
+      var _ = servers.sendCommand(farReader, "GET", key);
+      long nowMillis = 2200;
+      servers.runUntilMillis(nowMillis);
+      var _ = servers.sendCommand(servers.connectTo(0, 0), "SET", key, "value");
+      while (!(page.isDone() && page.resultNow().toString().contains("value"))) {
+        if (page.isDone()) {
+          page = servers.sendCommand(feed, "CHANGES", page.resultNow().getElement(0).getText());
+        }
+        assertThat(++nowMillis).isLessThan(3000);
+        servers.runUntilMillis(nowMillis);
+      }
+
+      CompletableFuture<RespValue> read = servers.sendCommand(farReader, "GET", key);
+      servers.runUntilMillis(4000);
+
+      assertThat(read.resultNow()).hasToString("value");
+    }
+  }
+
   /** Bug 951. Voter 0 learns only late of voter 1's vote, which has committed the write. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
