@@ -139,6 +139,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 
 Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost.
 
+- [`CHANGES` showed a write before `GET` did](bug-changes-precede-plain-reads.md)
 - [A check of generations and job records](check-of-generations-and-job-records.md)
 - [Independent checks, and untried leads](independent-checks.md)
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)
