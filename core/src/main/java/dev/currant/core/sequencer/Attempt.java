@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt of a group of updates, at the sequencer. It gets at most one outcome. */
 final class Attempt {
+  /** A longer row is cheaper to read at the client's own node, once the group has ended. */
+  private static final int MAX_READ_VALUE_BYTES = 64 << 10;
+
+  private static final int MAX_READ_BYTES = 1 << 20;
+
   final AttemptRecord record;
   final List<Update> updates;
   final int senderIndex;
@@ -27,6 +32,7 @@ final class Attempt {
   private boolean hasOutcome;
   private @Nullable ResultWindow chargedWindow;
   private int chargedBytes;
+  private int readBytes;
 
   Attempt(
       AttemptRecord record,
@@ -54,9 +60,10 @@ final class Attempt {
     return updates.isEmpty();
   }
 
+  /** Returns whether nothing but increments can change the row. */
   boolean hasOnlyIncrements() {
     for (Update update : updates) {
-      if (!(update instanceof Update.Increment)) {
+      if (!(update instanceof Update.Increment || update instanceof Update.Read)) {
         return false;
       }
     }
@@ -82,17 +89,42 @@ final class Attempt {
     }
     // An update can also return the value of an earlier one.
     int replyBytes = stringBytes + (updates.size() > 1 ? record.updates().length : 0);
-    // One copy is in the receipt, and one in the sender's stream.
-    int costBytes = sender == null ? replyBytes : 2 * replyBytes;
+    int costBytes = computeCost(replyBytes);
     if (costBytes <= chargedBytes) {
       return true;
     }
     releaseCharge();
-    if (!window.hasRoom(costBytes, sender == null ? null : sender.peer)) {
+    if (!tryRaiseCharge(window, costBytes)) {
       sendTemporaryBusy("updates return values faster than the sequencer can send them");
       return false;
     }
-    window.replaceAmount(0, costBytes);
+    return true;
+  }
+
+  /**
+   * Charges {@code window} for the reply to {@code update}, if that is a read of {@code
+   * valueBytes}. Returns false if the group must end before it.
+   */
+  boolean tryChargeRead(ResultWindow window, Update update, int valueBytes) {
+    if (!(update instanceof Update.Read)) {
+      return true;
+    }
+    readBytes += valueBytes;
+    return valueBytes <= MAX_READ_VALUE_BYTES
+        && readBytes <= MAX_READ_BYTES
+        && tryRaiseCharge(window, chargedBytes + computeCost(valueBytes));
+  }
+
+  /** One copy is in the receipt, and one in the sender's stream. */
+  private int computeCost(int replyBytes) {
+    return sender == null ? replyBytes : 2 * replyBytes;
+  }
+
+  private boolean tryRaiseCharge(ResultWindow window, int costBytes) {
+    if (!window.hasRoom(costBytes, sender == null ? null : sender.peer)) {
+      return false;
+    }
+    window.replaceAmount(chargedBytes, costBytes);
     chargedWindow = window;
     chargedBytes = costBytes;
     return true;

@@ -92,6 +92,16 @@ final class BatchEvaluator {
     return evaluator.getStringBytes();
   }
 
+  /** Returns the replies of {@link #evaluateIfUnchanged} up to the first read without room. */
+  List<UpdateReply> chargeReads(Attempt attempt, List<UpdateReply> replies, ResultWindow window) {
+    int count = 0;
+    while (count < replies.size()
+        && attempt.tryChargeRead(window, attempt.updates.get(count), evaluator.getValueBytes())) {
+      count++;
+    }
+    return replies.subList(0, count);
+  }
+
   /** Returns the replies to {@code attempt}, or null if it needs a result. Applies nothing. */
   @Nullable List<UpdateReply> evaluateIfUnchanged(Attempt attempt) {
     if (attempt.isRetry() || attempt.isRewrite() || evaluator.isChanged()) {
@@ -157,6 +167,9 @@ final class BatchEvaluator {
       }
       List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());
       for (Update update : attempt.updates) {
+        if (!attempt.tryChargeRead(window, update, evaluator.getValueBytes())) {
+          break;
+        }
         replies.add(evaluator.applyUpdate(update, lastVersion + VERSION_STEP));
         lastVersion += replies.getLast().isApplied() ? VERSION_STEP : 0;
       }

@@ -116,7 +116,9 @@ final class UnchangedRowReader {
           changeConsumer.accept(attempt);
         } else if (attempt.tryChargeReplies(window, evaluator.getStringBytes())) {
           attempt.sendReplies(
-              UpdateCodec.encodeReplies(replies), row.getVersion(), Times.DISTANT_PAST);
+              UpdateCodec.encodeReplies(evaluator.chargeReads(attempt, replies, window)),
+              row.getVersion(),
+              Times.DISTANT_PAST);
         }
       }
     }

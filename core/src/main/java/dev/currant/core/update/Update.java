@@ -155,6 +155,18 @@ public sealed interface Update {
     }
   }
 
+  /**
+   * Returns the row as the group's earlier updates have left it. The reply's number is the time to
+   * live in milliseconds, or 0 without a deadline. It is never the first of a group. The sequencer
+   * may end the group before it, and then sends fewer replies. Needs feature level 3.
+   */
+  record Read() implements Update {
+    @Override
+    public int getSizeBytes() {
+      return OVERHEAD_BYTES;
+    }
+  }
+
   private static int measureArray(byte @Nullable [] bytes) {
     return Integer.BYTES + (bytes == null ? 0 : bytes.length);
   }

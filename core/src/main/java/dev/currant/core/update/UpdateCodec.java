@@ -24,6 +24,7 @@ public final class UpdateCodec {
   private static final byte SET_FIELDS = 3;
   private static final byte DELETE_FIELDS = 4;
   private static final byte STORE = 5;
+  private static final byte READ = 6;
   private static final int NULL_MARKER = -1;
   private static final int REPLY_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
@@ -48,7 +49,11 @@ public final class UpdateCodec {
 
   public static List<Update> decodeUpdates(ByteBuffer source) {
     UpdateCodec codec = new UpdateCodec(source.slice());
-    return codec.consumeInput(source, () -> codec.getList(codec::getUpdate));
+    List<Update> updates = codec.consumeInput(source, () -> codec.getList(codec::getUpdate));
+    if (!updates.isEmpty() && updates.getFirst() instanceof Update.Read) {
+      throw new IllegalArgumentException("a group of updates cannot start with a read");
+    }
+    return updates;
   }
 
   /** Encodes a value that several replies share only once. */
@@ -126,6 +131,7 @@ public final class UpdateCodec {
         buffer.put(DELETE_FIELDS);
         putArrays(deleteFields.names());
       }
+      case Update.Read _ -> buffer.put(READ);
       case Update.Store store -> {
         KeyAttributes attributes = store.attributes();
         buffer.put(STORE);
@@ -166,6 +172,7 @@ public final class UpdateCodec {
               getArray(),
               new KeyAttributes(KEY_TYPES.get(buffer.get()), buffer.getLong(), buffer.getLong()),
               buffer.getLong());
+      case READ -> new Update.Read();
       default -> throw new IllegalArgumentException("unknown update type " + type);
     };
   }

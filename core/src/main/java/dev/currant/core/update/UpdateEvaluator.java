@@ -105,6 +105,11 @@ public final class UpdateEvaluator {
     return value == null || isHash ? 0 : value.length;
   }
 
+  /** Returns the length of the value that {@link Update.Read} would return now. */
+  public int getValueBytes() {
+    return fields != null ? fields.getSizeBytes() : value == null ? 0 : value.length;
+  }
+
   public KeyState getState() {
     byte[] encoded = fields == null ? value : fields.encodeHash();
     return new KeyState(encoded, isHash, deadlineMillis, sequence, version, blindWriteVersion);
@@ -139,6 +144,7 @@ public final class UpdateEvaluator {
       case Update.SetFields setFields -> decideSetFields(setFields);
       case Update.DeleteFields deleteFields -> decideDeleteFields(deleteFields.names());
       case Update.Store store -> decideStore(store);
+      case Update.Read _ -> decideRead();
     };
   }
 
@@ -150,7 +156,7 @@ public final class UpdateEvaluator {
       case Update.Increment increment -> increment.field() == null ? isHash : isString;
       case Update.Expire expire -> isHash && expire.returnsValue();
       case Update.SetFields _, Update.DeleteFields _ -> isString;
-      case Update.Store _ -> false;
+      case Update.Store _, Update.Read _ -> false;
     };
   }
 
@@ -193,6 +199,17 @@ public final class UpdateEvaluator {
                   ? new Expiry(Expiry.Kind.ABSOLUTE, attributes.deadlineMillis())
                   : Expiry.NONE);
         });
+  }
+
+  private Decision decideRead() {
+    if (fields != null) {
+      // The next read then shares this array, or merges only the changes since.
+      value = fields.encodeHash();
+      fields = null;
+    }
+    long ttlMillis = deadlineMillis == NO_DEADLINE ? 0 : deadlineMillis - unixMillis;
+    Status status = isHash ? Status.READ_HASH : Status.READ_STRING;
+    return new Decision(new UpdateReply(version, status, ttlMillis, value), null);
   }
 
   private Decision decideExpire(Update.Expire update) {

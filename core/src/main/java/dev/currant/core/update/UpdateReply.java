@@ -28,7 +28,10 @@ public record UpdateReply(long version, Status status, long number, byte @Nullab
     BELOW_MINIMUM(ErrorCode.CONFLICT, "the result would be below MIN; the value is %d"),
     ABOVE_MAXIMUM(ErrorCode.CONFLICT, "the result would be above MAX; the value is %d"),
     VERSION_MISMATCH(ErrorCode.CONFLICT, "IFVERSION does not match; the key's version is %016x"),
-    SEQUENCE_NOT_ABOVE(ErrorCode.CONFLICT, "SEQUENCE is not above the key's sequence number %d");
+    SEQUENCE_NOT_ABOVE(ErrorCode.CONFLICT, "SEQUENCE is not above the key's sequence number %d"),
+    /** The reply to {@link Update.Read} for a string or a missing key. */
+    READ_STRING(null, ""),
+    READ_HASH(null, "");
 
     private final @Nullable ErrorCode errorCode;
     private final String errorFormat;
@@ -51,6 +54,11 @@ public record UpdateReply(long version, Status status, long number, byte @Nullab
 
   public UpdateReply withVersion(long newVersion) {
     return new UpdateReply(newVersion, status, number, value);
+  }
+
+  /** Returns whether this answers an {@link Update.Read}. */
+  public boolean isRead() {
+    return status == Status.READ_STRING || status == Status.READ_HASH;
   }
 
   /** Returns whether the update changed the row. */

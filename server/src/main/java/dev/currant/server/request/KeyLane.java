@@ -3,7 +3,9 @@ package dev.currant.server.request;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       token for one whose row may be unsettled.
  *   <li>Consecutive writes run together if they take the same route, and that keeps their order. Of
  *       a waiting run of writes that report no version, only the last is executed.
- *   <li>An update runs alone, but takes the writes that wait directly behind it into its {@link
- *       UpdateGroup}.
+ *   <li>An update runs alone, but takes the writes that wait behind it, and the reads between them,
+ *       into its {@link UpdateGroup}.
  *   <li>A refused write waits for the outcomes of those that run. It then starts again, unless a
  *       later one may have got a version.
  * </ul>
@@ -122,10 +124,12 @@ final class KeyLane {
     }
   }
 
-  private static void finishWrite(Operation write) {
+  private void finishWrite(Operation write) {
     Outcome outcome = write.getOutcome();
     if (write.group != null) {
-      write.group.finishMembers(outcome);
+      if (waiting.addAll(write.group.finishMembers(outcome))) {
+        runner.beginPipeline();
+      }
       return;
     }
     for (Operation each = write; each != null; each = each.replacedWrite) {
@@ -257,13 +261,26 @@ final class KeyLane {
     return null;
   }
 
-  /** Removes the next update, and moves the writes that may follow it into its {@code group}. */
+  /**
+   * Removes the next update, and moves the operations that may follow it into its {@code group}.
+   * The reads after its last write stay, since they delay nothing.
+   */
   private Operation removeGroup(UpdateGroup group) {
     Operation first = waiting.remove();
-    while (!waiting.isEmpty()
-        && (waiting.element().outcome != null || group.tryAddMember(waiting.element()))) {
+    List<Operation> reads = new ArrayList<>(0);
+    while (!waiting.isEmpty()) {
+      Operation next = waiting.element();
+      if (next.outcome == null && group.acceptsRead(next)) {
+        reads.add(next);
+      } else if (next.outcome == null) {
+        if (!group.tryAddMembers(reads, next)) {
+          break;
+        }
+        reads.clear();
+      }
       waiting.remove();
     }
+    waiting.addAll(reads);
     return first;
   }
 

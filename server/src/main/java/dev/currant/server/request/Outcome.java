@@ -7,6 +7,7 @@ import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyMetadata;
 import dev.currant.protocol.ReadPath;
+import dev.currant.server.resp.Confidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,22 @@ final class Outcome {
         withMetadata ? row.createMetadata() : null,
         confidenceBillionths,
         path);
+  }
+
+  /** Creates the result of a read that the sequencer has answered within a group of updates. */
+  static Outcome createGroupedRead(UpdateReply reply) {
+    byte[] value = reply.value();
+    return new Outcome(
+        reply.version(),
+        value,
+        value == null ? Row.NO_VALUE : value.length,
+        reply.status() == UpdateReply.Status.READ_HASH,
+        reply.number() == 0 ? KeyState.NO_DEADLINE : -1 - reply.number(),
+        /* isDeadlineFinal= */ false,
+        RowAttributes.NO_ORIGINAL_VERSION,
+        /* metadata= */ null,
+        Confidence.roundDown(1),
+        ReadPath.QUORUM);
   }
 
   static Outcome createWrite(long version) {

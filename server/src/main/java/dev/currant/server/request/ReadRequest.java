@@ -95,6 +95,27 @@ public final class ReadRequest extends KeyRequest {
     return false;
   }
 
+  /** Returns whether {@link Outcome#createGroupedRead} has all that the reply needs. */
+  boolean canJoinUpdateGroup() {
+    return !(settings.explicitDeadline
+            || settings.usesLeases
+            || settings.requestsMetadata
+            || settings.repliesWithAttributes()
+            || settings.options.hasFallback())
+        && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4);
+  }
+
+  /** Only a read that has joined a group has a deadline like a write's. */
+  @Override
+  protected long measureWindowLatencyNanos(long nowNanos) {
+    for (Operation read : operations) {
+      if (read.hasDeadline) {
+        return UpdateGroup.measureMemberLatencyNanos(read, nowNanos);
+      }
+    }
+    return super.measureWindowLatencyNanos(nowNanos);
+  }
+
   @Override
   boolean needsOrder() {
     return false;

@@ -431,7 +431,7 @@ final class RemoteCalls {
   private static Outcome parseGroupReply(UpdateGroup group, Reply reply) {
     List<UpdateReply> replies =
         UpdateCodec.decodeReplies(ByteBuffer.wrap(reply.getElement(0).getBytes()));
-    if (replies.size() != group.getUpdateCount()) {
+    if (!group.canEndAfter(replies.size())) {
       throw new IllegalArgumentException(
           "%d replies for %d updates".formatted(replies.size(), group.getUpdateCount()));
     }

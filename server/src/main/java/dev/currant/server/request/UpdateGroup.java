@@ -4,15 +4,16 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.api.WaitReason;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Consecutive writes of one {@link KeyLane} that the sequencer evaluates in order, in one batch.
- * The first is an update, and is routed on behalf of all. Owned by one I/O thread; no member is
- * added during an attempt. See journal/update-commands.md.
+ * Consecutive writes of one {@link KeyLane}, and the reads between them, that the sequencer
+ * evaluates in order, in one batch. The first is an update, and is routed on behalf of all. Owned
+ * by one I/O thread; no member is added during an attempt. See journal/update-commands.md.
  */
 public final class UpdateGroup {
   public static final int MAX_UPDATE_COUNT = 4096;
@@ -22,6 +23,8 @@ public final class UpdateGroup {
    * belong to different sessions, and one's invalid token must not reach another.
    */
   final SessionToken replyToken;
+
+  private static final Update READ = new Update.Read();
 
   private final Operation first;
   private final List<Operation> members = new ArrayList<>(1);
@@ -43,6 +46,15 @@ public final class UpdateGroup {
     return sizeBytes;
   }
 
+  /**
+   * Returns the latency that a write would have had instead of {@code member}. Waiting for the key's
+   * previous group is no sign of overload, and an update takes one more round trip than a write.
+   */
+  static long measureMemberLatencyNanos(Operation member, long nowNanos) {
+    long startNanos = member.deadlineNanos - member.request.settings.options.timeoutNanos;
+    return member.hasDeadline ? (nowNanos - startNanos) * 2 / 3 : 0;
+  }
+
   List<Update> copyUpdates() {
     return List.copyOf(updates);
   }
@@ -51,8 +63,38 @@ public final class UpdateGroup {
     return updates.size();
   }
 
-  /** Adds {@code next} if it fits, and narrows the first member's limits to those of both. */
-  boolean tryAddMember(Operation next) {
+  /**
+   * Returns the request whose reply is written last, if the group ends after {@code replyCount}.
+   */
+  KeyRequest findLastRequest(int replyCount) {
+    int updateCount = 0;
+    for (Operation member : members) {
+      updateCount += countUpdates(member);
+      if (updateCount >= replyCount) {
+        return member.request;
+      }
+    }
+    return members.getLast().request;
+  }
+
+  /** Returns whether an outcome may have {@code replyCount} replies. */
+  boolean canEndAfter(int replyCount) {
+    return replyCount == updates.size()
+        || (replyCount < updates.size() && updates.get(replyCount) instanceof Update.Read);
+  }
+
+  /** Returns whether {@code operation} is a read that may join, if a write follows it. */
+  boolean acceptsRead(Operation operation) {
+    return operation.request instanceof ReadRequest read
+        && read.canJoinUpdateGroup()
+        && hasCompatibleSettings(read.settings);
+  }
+
+  /**
+   * Adds {@code precedingReads} and {@code next} if all fit, and narrows the first member's limits
+   * to those of {@code next}.
+   */
+  boolean tryAddMembers(List<Operation> precedingReads, Operation next) {
     if (!next.write
         || next.precondition != null
         || !next.attributes.isEmpty()
@@ -61,11 +103,13 @@ public final class UpdateGroup {
       return false;
     }
     List<Update> added = convertToUpdates(next);
-    if (updates.size() + added.size() > MAX_UPDATE_COUNT
-        || sizeBytes + measureUpdates(added) > Limits.MAX_UPDATE_BYTES) {
+    if (updates.size() + precedingReads.size() + added.size() > MAX_UPDATE_COUNT
+        || sizeBytes + precedingReads.size() * READ.getSizeBytes() + measureUpdates(added)
+            > Limits.MAX_UPDATE_BYTES) {
       return false;
     }
 
+    precedingReads.forEach(read -> addMember(read, List.of(READ)));
     addMember(next, added);
     next.running = true;
     next.cancelWaitTimer();
@@ -96,23 +140,56 @@ public final class UpdateGroup {
     return false;
   }
 
-  /** Gives each member its part of the group's {@code outcome}. */
-  void finishMembers(Outcome outcome) {
+  /**
+   * Gives each member its part of the group's {@code outcome}. Returns the members that must start
+   * again: those after an early end, or the reads of a group that did nothing.
+   */
+  List<Operation> finishMembers(Outcome outcome) {
+    List<Operation> unfinished = new ArrayList<>(0);
+    List<UpdateReply> replies = outcome.updateReplies;
     int replyIndex = 0;
     for (Operation member : members) {
-      if (outcome.isFailure()) {
-        member.outcome = outcome;
-      } else {
-        int replyCount = member.updates == null ? 1 : member.updates.size();
-        List<UpdateReply> replies =
-            outcome.updateReplies.subList(replyIndex, replyIndex + replyCount);
-        replyIndex += replyCount;
-        member.outcome = Outcome.createUpdate(replies);
+      if (outcome.errorCode != null && (member.write || outcome.errorCode.mayHaveReachedRow())) {
+        // A later read could see the updates that follow this one.
+        finishMember(
+            member,
+            member.write
+                ? outcome
+                : Outcome.createFailure(
+                    ErrorCode.UNAVAILABLE,
+                    "the read lies between updates of its key whose outcome is unknown"));
+      } else if (replyIndex < replies.size()) {
+        int endIndex = Math.min(replies.size(), replyIndex + countUpdates(member));
         member.request.settings.token.mergeToken(replyToken);
+        finishMember(
+            member,
+            member.write
+                ? Outcome.createUpdate(replies.subList(replyIndex, endIndex))
+                : Outcome.createGroupedRead(replies.get(replyIndex)));
+        replyIndex = endIndex;
+      } else {
+        member.running = false;
+        member.hasDeadline = false;
+        member.request.beginWait(member, WaitReason.EARLIER_COMMAND);
+        unfinished.add(member);
       }
+    }
+    return unfinished;
+  }
+
+  private static void finishMember(Operation member, Outcome outcome) {
+    if (member.write) {
+      member.outcome = outcome;
       member.request.beginWait(member, WaitReason.EARLIER_REPLY);
       member.request.finishOperation();
+    } else {
+      member.lane = null;
+      member.completeOperation(outcome);
     }
+  }
+
+  private static int countUpdates(Operation member) {
+    return member.updates == null ? 1 : member.updates.size();
   }
 
   /** A request id names exactly its own updates, and a bulk write has its own rules. */

@@ -70,7 +70,10 @@ public final class UpdateRequest extends KeyRequest {
     return Objects.requireNonNull(operations.getFirst().group);
   }
 
-  /** {@code outcome} is that of the whole group, whose consecutive replies may share a value. */
+  /**
+   * {@code outcome} is that of the whole group, whose consecutive replies may share a value. A read
+   * is charged to its own request.
+   */
   @Override
   @SuppressWarnings("ReferenceEquality")
   Outcome admitOutcome(Outcome outcome, int preallocatedBytes) {
@@ -78,12 +81,14 @@ public final class UpdateRequest extends KeyRequest {
     byte[] previousValue = null;
     for (UpdateReply reply : outcome.updateReplies) {
       byte[] value = reply.value();
-      if (value != null && value != previousValue) {
+      if (value != null && value != previousValue && !reply.isRead()) {
         valueBytes += value.length;
         previousValue = value;
       }
     }
-    return valueBytes == 0 || values.tryHoldValues(this, valueBytes)
+    return valueBytes == 0
+            || values.tryHoldValues(
+                getGroup().findLastRequest(outcome.updateReplies.size()), valueBytes)
         ? outcome
         : Outcome.createFailure(
             ErrorCode.UNKNOWN,
@@ -108,16 +113,9 @@ public final class UpdateRequest extends KeyRequest {
     return false;
   }
 
-  /**
-   * Waiting for the key's previous group is no sign of overload, and an update takes one more round
-   * trip than a write.
-   */
   @Override
   protected long measureWindowLatencyNanos(long nowNanos) {
-    Operation operation = operations.getFirst();
-    long startNanos =
-        operation.hasDeadline ? operation.deadlineNanos - settings.options.timeoutNanos : nowNanos;
-    return (nowNanos - startNanos) * 2 / 3;
+    return UpdateGroup.measureMemberLatencyNanos(operations.getFirst(), nowNanos);
   }
 
   @Override
