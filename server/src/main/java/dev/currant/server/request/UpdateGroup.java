@@ -47,8 +47,9 @@ public final class UpdateGroup {
   }
 
   /**
-   * Returns the latency that a write would have had instead of {@code member}. Waiting for the key's
-   * previous group is no sign of overload, and an update takes one more round trip than a write.
+   * Returns the latency that a write would have had instead of {@code member}. Waiting for the
+   * key's previous group is no sign of overload, and an update takes one more round trip than a
+   * write.
    */
   static long measureMemberLatencyNanos(Operation member, long nowNanos) {
     long startNanos = member.deadlineNanos - member.request.settings.options.timeoutNanos;
