@@ -265,7 +265,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     request.monotonic &= hasReadReplicas;
     request.timerHandler = timerHandler;
     requestsById.put(request.id, request);
-    router.addRequest(request, request.ordered ? request.keyHash : null);
+    router.addRequest(request, request.ordered ? request.keyHash : request.laneKey);
     router.routeRequest(request, context.getNanos());
   }
 
@@ -472,8 +472,6 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     }
     router.removeRequest(request, reply.getErrorCode());
     request.callback.accept(reply);
-    if (request.ordered) {
-      router.resumeWrites(request, context.getNanos());
-    }
+    router.resumeWrites(request, context.getNanos());
   }
 }
