@@ -39,11 +39,26 @@ Any other command before the close hid the timeout too, in 5 of 5 trials (`queue
 Under backpressure, the node never executed that `QUIT`, and the model tester of clients lost 12 of 12 writes. A last read of up to 512 bytes that came 20 ms late is now a part of the close there, and its script loses none.
 The next tester showed that TCP's slow start looked like such silence at 30 ms of round trip, so the handshake's round trip is now added to the 20 ms. `AbandonmentDetectorTest` covers this on a real socket, with an injected round trip.
 
+### A shorter wait, if the key was written meanwhile
+
+A bound of 20 ms refuses too many writes, but only those need refusing that would replace another. After a gap of 55 ms in the I/O thread, the kernel tells how long the last segment has waited.
+From 20 ms on, the replica refuses that plain write if it knows a version of the key from after the write's arrival. The round trip for the write's floor has brought the peers' entries by then, so the check adds no wait.
+A connection's later writes of the key wait for that outcome, and need no check behind a success. The original script then lost 0 of 20 writes.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| Assume that all input dates from the start of the pause, which covers a client that keeps sending | It refuses a write that was sent just before the pause ended, after another had been acknowledged in the pause. That is ordinary use. |
+| Check the waits in a lane or a handoff too | A pipeline or a reshard would fail the writes of every busy key. |
+| Acknowledge the write without applying it, as if the other had replaced it | A wrong clock would then lose an acknowledged write. A refusal loses nothing. |
+
+The cost is one more `getsockopt` for each read in the 100 ms after such a gap, and `UNAVAILABLE` for the delayed writes of a busy key.
+
 ## What remains
 
 The write still wins in these cases:
 
-- Its client gives up without closing, and the write waits for under 100 ms. The limit is 300 ms if it is tagged or the client keeps sending, since the kernel times only the last segment.
+- Its client gives up without closing and keeps sending, and the write waits for under 300 ms. The kernel times only the last segment. The script now sends a `PING` for that, and passes with `--silent`.
+- Its client gives up without closing, and the pause is under 55 ms. The limit is 100 ms for an update or a forwarded write, and 300 ms if that is tagged.
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
 - It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.
@@ -54,7 +69,7 @@ Every node receives the same bytes at the same times. The second run requires th
 
 ## Test
 
-`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`; `QueuedWriteTest` for `QUIT` and other commands. Its half-close case needs ten pipelines without an error, and excuses a refusal only after a measured pause of 10 ms.
+`DelayedWriteTest`; `NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`; `QueuedWriteTest` for `QUIT` and other commands. Its half-close case needs ten pipelines without an error, and excuses a refusal only after a measured pause of 10 ms.
 
 ## Cost
 

@@ -1,9 +1,11 @@
 """Bug 6: a SET that its client timed out without closing replaces a later, acknowledged SET.
 
-Node c0 is paused, and the write waits for 85 ms, which is below the 100 ms after which it is refused.
+Node c0 is paused, and the write waits for 85 ms. Its connection sends a PING just before the pause ends, which hides that
+wait from the node. With --silent, it sends none, and the node refuses the write.
 --control closes the connection at the timeout.
 """
 import signal
+import sys
 import time
 
 from history_script import execute_until_success, run_script
@@ -27,6 +29,8 @@ def run_trial(cluster, key, is_control):
             first.close_socket()
         second.send_command("SET", key, "acknowledged")
         time.sleep(max(0, resume_time - time.monotonic()))
+        if not is_control and "--silent" not in sys.argv[3:]:
+            first.send_command("PING")
     finally:
         cluster.signal_node("c0", signal.SIGCONT)
     reply = second.read_reply()

@@ -42,6 +42,10 @@ public final class ErrorDetails {
   public static final String ABANDONED_WRITE =
       "the client closed the connection while the write waited";
 
+  /** Follows {@code UNAVAILABLE}. No other replica may take the write instead. */
+  public static final String OVERTAKEN_WRITE =
+      "the node was paused, and the key was written while the write waited";
+
   public static final String SLOW_DISK_PREFIX = "the disk is ";
 
   /** Precedes the error that the second attempt of an update got. */

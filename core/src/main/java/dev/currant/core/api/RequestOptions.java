@@ -106,6 +106,12 @@ public final class RequestOptions {
   public long maxReplacedVersion = Versions.MAX_VERSION;
 
   /**
+   * If not 0, a single write has waited this long before its submission, and its client may have
+   * timed out. It is refused if the replica knows a version of its key from that time or later.
+   */
+  public long delayNanos;
+
+  /**
    * If not 0, each peer that answers a {@link #quorum} read reserves the key for this stamp first.
    */
   public long reservedStamp;
@@ -179,6 +185,7 @@ public final class RequestOptions {
     copy.requestId = requestId;
     copy.firstAfterClock = firstAfterClock;
     copy.maxReplacedVersion = maxReplacedVersion;
+    copy.delayNanos = delayNanos;
     copy.reservedStamp = reservedStamp;
     copy.maxValueBytes = maxValueBytes;
     copy.clientId = clientId;

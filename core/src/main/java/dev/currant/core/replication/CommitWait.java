@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.RowLookup;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.protocol.ErrorCode;
@@ -23,7 +24,9 @@ final class CommitWait {
   private final GroupCommit commit;
   private final Replicator replicator;
   private final SendBacklog backlog;
+  private final EntryTable table;
   private final KeyReservations reservations;
+  private final RowLookup versionLookup;
   private final ConditionalWrites conditionalWrites;
 
   /** In order of stamp. */
@@ -39,14 +42,16 @@ final class CommitWait {
       GroupCommit commit,
       Replicator replicator,
       SendBacklog backlog,
-      KeyReservations reservations,
+      EntryTable table,
       ReplicaReader reader) {
     this.local = local;
     this.clockQuorum = clockQuorum;
     this.commit = commit;
     this.replicator = replicator;
     this.backlog = backlog;
-    this.reservations = reservations;
+    this.table = table;
+    this.reservations = table.reservations;
+    this.versionLookup = new RowLookup(local, /* maxValueBytes= */ 0);
     this.conditionalWrites = new ConditionalWrites(reservations, reader);
   }
 
@@ -137,12 +142,26 @@ final class CommitWait {
     }
   }
 
+  /**
+   * Returns whether {@code row} would replace a version from after its request's arrival. The round
+   * trip for its floor has brought those of the peers, and a row that is not cached is not new.
+   */
+  private boolean wasOvertaken(WriteRequest request, Entry row, long nowNanos) {
+    long arrivalClock =
+        local.clock.getClockAt(nowNanos) - (nowNanos - request.submitNanos) - request.delayNanos;
+    Entry pending = table.findHighestPendingRow(row.getKey(), row.getSlot());
+    return (pending != null && pending.getVersion() >= arrivalClock)
+        || versionLookup.hasCachedVersionFrom(row.getKey(), arrivalClock);
+  }
+
   private void releaseWrite(WriteRequest request, Payload payload, long nowNanos) {
     if (request.onlyReservesStamps) {
       request.reportSuccess(payload.getVersion());
     } else if (reservations.hasConflict(payload)) {
       request.reportFailure(
           ErrorCode.UNAVAILABLE, "a conditional write of the key overtook the write");
+    } else if (request.delayNanos != 0 && wasOvertaken(request, (Entry) payload, nowNanos)) {
+      request.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.OVERTAKEN_WRITE);
     } else if (local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
       request.replicating = true;
       lowestUnflushedStamp =

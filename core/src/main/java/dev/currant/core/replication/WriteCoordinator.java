@@ -89,8 +89,7 @@ public final class WriteCoordinator {
     this.clockQuorum = new ClockQuorum(local, peers, commit);
     this.floorWait = new FloorWait(clockQuorum);
     this.commitWait =
-        new CommitWait(
-            local, clockQuorum, commit, replicator, admission.backlog, table.reservations, reader);
+        new CommitWait(local, clockQuorum, commit, replicator, admission.backlog, table, reader);
     this.appliedView = local.slots.getView();
     this.lastActivityNanos = local.getNowNanos();
   }

@@ -48,6 +48,7 @@ final class WriteRequest {
   final long afterClock;
   final long beforeClock;
   final long maxReplacedVersion;
+  final long delayNanos;
 
   /** The stamp must exceed this clock. Set by {@link FloorWait}. */
   long floor = ClockQuorum.NO_FLOOR;
@@ -89,6 +90,7 @@ final class WriteRequest {
     this.afterClock = options.afterClock;
     this.beforeClock = options.beforeClock;
     this.maxReplacedVersion = options.maxReplacedVersion;
+    this.delayNanos = options.delayNanos;
     this.admittedBytes = admittedBytes;
     this.sizeBytes =
         OVERHEAD_BYTES

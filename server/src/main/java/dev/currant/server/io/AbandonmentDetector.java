@@ -36,6 +36,7 @@ public final class AbandonmentDetector {
   private long finNanos;
   private long gapBeforeInputNanos;
   private long resumeNanos;
+  private long inputWaitNanos;
   private boolean inputDelayed;
   private boolean awaitsFirstReply;
   private boolean encrypted;
@@ -77,7 +78,9 @@ public final class AbandonmentDetector {
    */
   void observeInput(long nowNanos, long gapNanos, boolean wasIdle) {
     boolean followsPause = Math.min(gapNanos, nowNanos - resumeNanos) >= MAX_PAUSED_WAIT_NANOS;
-    TcpStatus status = inputSequence == 1 || followsPause ? TcpStatus.queryChannel(channel) : null;
+    boolean followsGap = gapNanos > 0 && nowNanos - resumeNanos >= gapNanos;
+    TcpStatus status =
+        inputSequence == 1 || followsPause || followsGap ? TcpStatus.queryChannel(channel) : null;
     if (inputSequence == 1 && status != null) {
       roundTripMicros = status.roundTripMicros();
     }
@@ -92,6 +95,10 @@ public final class AbandonmentDetector {
     inputNanos = nowNanos;
     awaitsFirstReply = true;
     gapBeforeInputNanos = gapNanos;
+    inputWaitNanos =
+        followsGap && status != null && status.millisSinceData() >= MIN_CLIENT_TIMEOUT_MILLIS
+            ? TimeUnit.MILLISECONDS.toNanos(status.millisSinceData())
+            : 0;
     inputDelayed =
         followsPause
             && status != null
@@ -164,6 +171,14 @@ public final class AbandonmentDetector {
    */
   public boolean isInputDelayed() {
     return inputDelayed;
+  }
+
+  /**
+   * Returns how long the current input has certainly waited in the socket while the thread was
+   * paused, or 0 if no client can have timed out in that time.
+   */
+  public long getInputWaitNanos() {
+    return inputWaitNanos;
   }
 
   /** Returns whether the client no longer waits for the commands of the read {@code sequence}. */

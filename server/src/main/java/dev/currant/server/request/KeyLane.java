@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *       a waiting run of writes that report no version, only the last is executed.
  *   <li>An update runs alone, but takes the writes that wait behind it, and the reads between them,
  *       into its {@link UpdateGroup}.
+ *   <li>A write that a pause has delayed runs alone too, until one has reached the row.
  *   <li>A refused write waits for the outcomes of those that run. It then starts again, unless a
  *       later one may have got a version.
  * </ul>
@@ -235,13 +236,16 @@ final class KeyLane {
       return true;
     }
     WriteRoute route = runner.selectRoute(write);
-    if (runningWriteCount > 0 && (write.group != null || !route.equals(openRoute))) {
+    write.followsOwnWrite = lastVersionedSequence > 0;
+    boolean runsAlone = write.group != null || write.needsDelayCheck();
+    if (runningWriteCount > 0 && (runsAlone || !route.equals(openRoute))) {
       return false;
     }
     Operation executed = write.group == null ? removeWaitingRun() : removeGroup(write.group);
     executed.running = true;
+    executed.followsOwnWrite = write.followsOwnWrite;
     executed.startedEarly = runningWriteCount++ > 0;
-    openRoute = route.keepsOrder() && write.group == null ? route : null;
+    openRoute = route.keepsOrder() && !runsAlone ? route : null;
     runner.attemptWrite(executed, route);
     return true;
   }

@@ -22,6 +22,10 @@ abstract class KeyRequest extends PendingReply {
   final RequestSettings settings;
   private final AbandonmentDetector abandonmentDetector;
   private final long inputSequence;
+
+  /** See {@link AbandonmentDetector#getInputWaitNanos}. It is 0 with {@code BEFORE}. */
+  final long inputWaitNanos;
+
   final List<Operation> operations = new ArrayList<>(1);
 
   private final Dispatcher dispatcher;
@@ -38,6 +42,7 @@ abstract class KeyRequest extends PendingReply {
     this.settings = settings.copySettings();
     this.abandonmentDetector = order.abandonmentDetector;
     this.inputSequence = abandonmentDetector.getInputSequence();
+    this.inputWaitNanos = hasBeforeClock() ? 0 : abandonmentDetector.getInputWaitNanos();
     this.connectionOrder = order;
     this.requestsByWriteId = order.requestsByWriteId;
   }

@@ -58,6 +58,9 @@ final class Operation {
   /** Whether that attempt started before the earlier writes of the key had ended. */
   boolean startedEarly;
 
+  /** Whether an earlier write of the lane had reached the row when that attempt started. */
+  boolean followsOwnWrite;
+
   /** Why the local replica has refused this write, which must therefore go to another one. */
   @Nullable String refusal;
 
@@ -104,6 +107,14 @@ final class Operation {
   /** Returns the token that a forwarded attempt carries, and that takes the reply's clocks. */
   SessionToken getToken() {
     return group == null ? request.settings.token : group.replyToken;
+  }
+
+  /**
+   * Returns whether this write must not replace a version from the time that it waited in its
+   * socket. One that follows its connection's own write has that write's check.
+   */
+  boolean needsDelayCheck() {
+    return request.inputWaitNanos > 0 && !followsOwnWrite && !request.settings.options.bulk;
   }
 
   void startDeadline(long nowNanos) {

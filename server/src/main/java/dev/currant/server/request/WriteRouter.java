@@ -159,6 +159,10 @@ final class WriteRouter {
         shard.copyOptions(write.request.settings, write.deadlineNanos - nowNanos);
     Replica coordinator = replica.instance().replica();
     if (write.group == null) {
+      if (write.needsDelayCheck()) {
+        options.delayNanos =
+            write.request.inputWaitNanos + (nowNanos - write.request.settings.arrivalNanos);
+      }
       if (!write.attributes.isEmpty()) {
         options.attributes = RowAttributes.createFrom(write.attributes);
       }
@@ -229,7 +233,8 @@ final class WriteRouter {
   private void handleLocalRefusal(Operation write, String message) {
     Outcome refusal = Outcome.createFailure(ErrorCode.UNAVAILABLE, message);
     boolean isLocalSlot = shard.ownsSlot(write.slot) && !shard.isInHandoff(write.slot);
-    if (isLocalSlot && write.request.settings.local) {
+    if (message.equals(ErrorDetails.OVERTAKEN_WRITE)
+        || (isLocalSlot && write.request.settings.local)) {
       write.completeOperation(refusal);
     } else if (isLocalSlot && shard.isOnlyVoter()) {
       scheduleRetryOrFail(write, refusal);
