@@ -21,10 +21,11 @@ Such an update now gets a version, and waits for the voters' lower writes, as th
 If all voters have reported that they sent everything below it, the sequencer knows each entry that can still appear. A quorum read then answers, provided that its row is at least the highest of those entries.
 If a voter is silent or late, the batch gets a result, whose reservation discards that voter's entry.
 
-`SequencerStatus.sentClock` was advisory, and answers now depend on it. That needed two changes:
+`SequencerStatus.sentClock` was advisory, and answers now depend on it. That needed three changes:
 
 - It predicted the floors of waiting writes. Later stamps now lie above it in any case, and a voter that hears too few peers does not advance it.
 - It left out the results of a second sequencer, or of a stalled former one. The status now has a flag for those.
+- It leaves out a write with `MAXVERSION` during its check of one second. That sets the flag once its `BEFORE` has passed. Setting it for the whole check would force rewrites of busy keys during a resumed import, and each rewrite fails that check.
 
 An `IFVERSION` below the key's version fails whatever else appears, so it still takes only the quorum read. Otherwise, while a voter is down, each loser of a compare-and-set would raise the version, and fail the next attempt of all the others.
 
@@ -44,6 +45,4 @@ Median latency in ms of 41 updates in virtual time, at round trips of 12, 70 and
 
 With all voters, none of 123 such updates stored a row. While a voter is down, or is so far that its writes are not awaited, each batch of them stores a rewrite. That raises the key's version, and needs a write quorum.
 
-A write with `MAXVERSION` is not in `sentClock` during its check of one second. If its sender gives it up then, an update that changes nothing does not supersede it. Counting it would force a rewrite of each busy key during a resumed import, and each rewrite fails that check.
-
-**Test.** `UnchangedUpdateOrderTest`: a write or a result, behind a stalled flush, a crash or a cut, followed by an update at another voter.
+**Test.** `UnchangedUpdateOrderTest`: a write or a result, behind a stalled flush, a crash or a cut, followed by an update at another voter; and an abandoned conditional write.

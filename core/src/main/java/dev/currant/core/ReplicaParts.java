@@ -108,7 +108,7 @@ final class ReplicaParts {
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     ReplicaReader reader = readers.createReader(local::executeUnlessStopped);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer, reader);
-    sequencerSelector = new SequencerSelector(local, peers, commit);
+    sequencerSelector = new SequencerSelector(local, peers, writes, commit);
     sequencer =
         new Sequencer(local, peers, table, commit, replicator, writes, sequencerSelector, reader);
     updates =

@@ -121,6 +121,10 @@ final class CommitWait {
     return commit.isDurableThrough(lastReleaseClock + 1) ? Long.MAX_VALUE : lowestUnflushedStamp;
   }
 
+  long getLowestConditionalBeforeClock() {
+    return conditionalWrites.getLowestBeforeClock();
+  }
+
   void refuseAllWrites(String reason) {
     conditionalWrites.refuseAllWrites(reason);
     writes.forEach(write -> write.request.reportFailure(ErrorCode.UNAVAILABLE, reason));

@@ -9,7 +9,10 @@ import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
+import dev.currant.protocol.WriteFence;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 
 /**
@@ -64,6 +67,10 @@ final class ConditionalWrites {
   private final ArrayDeque<Check> delayedChecks = new ArrayDeque<>();
   private final ArrayDeque<Check> startedChecks = new ArrayDeque<>();
 
+  /** The writes with a {@code BEFORE}. Those whose check has ended are removed lazily. */
+  private final PriorityQueue<WriteRequest> writesByBeforeClock =
+      new PriorityQueue<>(Comparator.comparingLong(write -> write.beforeClock));
+
   /** The callbacks of {@code reader} must run on the replica thread. */
   ConditionalWrites(KeyReservations reservations, ReplicaReader reader) {
     this.reservations = reservations;
@@ -78,6 +85,16 @@ final class ConditionalWrites {
   /** Call it once {@link CommitWait} would release the write, whose deadline timer must be set. */
   void addWrite(WriteRequest request, Entry row, long nowNanos) {
     delayedChecks.add(new Check(request, row, nowNanos + CHECK_DELAY_NANOS));
+    if (request.beforeClock != WriteFence.NO_BEFORE_CLOCK) {
+      writesByBeforeClock.add(request);
+    }
+  }
+
+  /** Returns the lowest {@code BEFORE} of the writes in their check, or {@link Long#MAX_VALUE}. */
+  long getLowestBeforeClock() {
+    return writesByBeforeClock.isEmpty()
+        ? Long.MAX_VALUE
+        : writesByBeforeClock.element().beforeClock;
   }
 
   /** Starts the due checks, and gives {@code onPass} the writes that passed, in order of stamp. */
@@ -88,6 +105,11 @@ final class ConditionalWrites {
       if (!check.request.hasOutcome() && nowNanos < check.request.deadlineNanos) {
         onPass.accept(check.request, check.row);
       }
+    }
+    while (!writesByBeforeClock.isEmpty()
+        && (writesByBeforeClock.element().replicating
+            || writesByBeforeClock.element().hasOutcome())) {
+      writesByBeforeClock.remove();
     }
     while (!delayedChecks.isEmpty()
         && delayedChecks.element().startNanos <= nowNanos

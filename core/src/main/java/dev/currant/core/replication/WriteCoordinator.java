@@ -145,6 +145,14 @@ public final class WriteCoordinator {
     return Math.min(unstampedClock, unsentStamp - 1);
   }
 
+  /**
+   * Returns the clock from which a sender may have given up a conditional write that can still be
+   * sent, or {@link Long#MAX_VALUE}. {@link #computeSentClock} does not wait for their long checks.
+   */
+  public long getLowestConditionalBeforeClock() {
+    return commitWait.getLowestConditionalBeforeClock();
+  }
+
   /** See {@code Replica.isOverloadedByWrites}. Thread-safe. */
   public boolean isOverloaded() {
     return admission.isQueueFull() || admittedBytes.get() > MAX_ADMITTED_BYTES / 2;

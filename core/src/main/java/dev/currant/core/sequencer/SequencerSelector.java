@@ -8,6 +8,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.GroupCommit;
+import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.SequencerStatus;
@@ -50,14 +51,17 @@ public final class SequencerSelector {
 
   private final LocalReplica local;
   private final PeerSet peers;
+  private final WriteCoordinator writes;
   private final GroupCommit commit;
   private final List<VoterState> voters;
   private LongSupplier unsentVersionSupplier = () -> Long.MAX_VALUE;
   private long localCostNanos = Times.DISTANT_FUTURE;
 
-  public SequencerSelector(LocalReplica local, PeerSet peers, GroupCommit commit) {
+  public SequencerSelector(
+      LocalReplica local, PeerSet peers, WriteCoordinator writes, GroupCommit commit) {
     this.local = local;
     this.peers = peers;
+    this.writes = writes;
     this.commit = commit;
     this.voters = Stream.generate(VoterState::new).limit(local.config.replicaCount()).toList();
   }
@@ -106,7 +110,8 @@ public final class SequencerSelector {
         > MIN_COST_CHANGE_NANOS + roundTripsNanos / COST_CHANGES_PER_ROUND_TRIP) {
       localCostNanos = penaltyNanos + roundTripsNanos;
     }
-    long unsentVersion = unsentVersionSupplier.getAsLong();
+    long unsentVersion =
+        Math.min(unsentVersionSupplier.getAsLong(), writes.getLowestConditionalBeforeClock());
     // A lower clock says the same without the flag, but delays all batches of a second sequencer.
     long clock =
         local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
@@ -176,7 +181,7 @@ public final class SequencerSelector {
   }
 
   /**
-   * Returns whether this replica has every write and result of all peers up to {@code version}. A
+   * Returns whether this replica has every write and result of all voters up to {@code version}. A
    * peer that is not live may have logged one that it never sent.
    */
   boolean hasAllEntriesThrough(long version, long nowNanos) {
@@ -187,7 +192,7 @@ public final class SequencerSelector {
         return false;
       }
     }
-    return true;
+    return version < writes.getLowestConditionalBeforeClock();
   }
 
   static boolean isLive(Peer peer, long nowNanos) {

@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
  * @param livePeerMask one bit for each voter with which the sender has a working link
  * @param sentClock the stream, up to this heartbeat's watermark, has the sender's own writes that
  *     are stamped up to this clock
- * @param hasUnsentResult whether the sender may still send a result up to {@code sentClock}. Always
- *     false below feature level 3.
+ * @param hasUnsentResult whether the sender may still send a result, or an abandoned conditional
+ *     write, up to {@code sentClock}. Always false below feature level 3.
  */
 public record SequencerStatus(
     long sendNanos, long costNanos, int livePeerMask, long sentClock, boolean hasUnsentResult)

@@ -78,6 +78,22 @@ class UnchangedUpdateOrderTest {
     assertWriteIsSuperseded(SEQUENCER_INDEX, LaterUpdate.DELETE_IF_EQUAL);
   }
 
+  /** The sender gives the write up at its {@code BEFORE}, during the check of one second. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void abandonedConditionalWriteNeverAppearsAfterTheUpdate(int coordinatorIndex) {
+    RequestOptions options = ScriptedCounter.createLongDeadlineOptions();
+    options.bulk = true;
+    options.maxReplacedVersion = shard.awaitSuccess(counter.startSet(0, 0));
+    options.beforeClock = shard.getReplica(coordinatorIndex).getShardClock() + SECOND / 4;
+    CompletableFuture<Long> write =
+        shard.startWrite(coordinatorIndex, 0, formatValue(WRITTEN_VALUE), options);
+    shard.runFor(300);
+    assertThat(write).isNotDone();
+
+    assertWriteIsSuperseded(coordinatorIndex, LaterUpdate.DELETE_IF_EQUAL);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void healthyShardStoresNoResult(int nodeIndex) {
