@@ -10,6 +10,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.AttemptRecord;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.ConfirmationRecord;
+import dev.currant.core.wire.CongestionNotice;
 import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.DiscardRecord;
 import dev.currant.core.wire.DiskReport;
@@ -251,6 +252,7 @@ final class PacketReceiver {
         peer.recordStatus(header, status, nowNanos);
         parts.writes.recordEchoes();
       }
+      case CongestionNotice _ -> peer.pacer.recordCongestionNotice(nowNanos);
       case DeadlineClockReport report -> peer.recordDeadlineClockReport(report);
       case HoldReport report -> peer.recordHoldReport(report, nowNanos);
       case SequencerStatus status -> parts.sequencer.receiveStatus(peer, status, nowNanos);

@@ -6,6 +6,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.CongestionNotice;
 import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.HoldReport;
@@ -197,6 +198,9 @@ final class PacketSender {
           .sequencerSelector
           .createStatus(parts.writes.computeSentClock(nowNanos), nowNanos)
           .writeTo(peer.writer);
+    }
+    if (parts.catchUp.needsCongestionNotice(peer, nowNanos)) {
+      new CongestionNotice().writeTo(peer.writer);
     }
     parts.purgeAgreement.writeStep(peer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);

@@ -267,6 +267,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public void reportForwardingQueue(long durationNanos) {
+    parts.catchUp.reportQueue(durationNanos);
+  }
+
+  @Override
   public boolean isDiskSlow() {
     return parts.commit.isDiskSlow(local.getNowNanos())
         || local.environment.rowStore().hasLoadBacklog();

@@ -57,6 +57,23 @@ class AvailabilityTest {
     assertThat(outcomes).containsExactly("OK", "OK", "OK", "OK");
   }
 
+  /** Bug 1461. */
+  @Test
+  void queueAtARecoveringReplicaSlowsOnlyItsDonor() {
+    MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
+    MemoryHost receiver = shard.hosts.getLast();
+    receiver.fetchStalled = true;
+    shard.runSteps(1_000);
+    assertThat(shard.hosts).noneMatch(host -> host.replica.hasCongestedLink());
+
+    receiver.replica.reportForwardingQueue(100 * Times.MILLISECOND);
+    shard.runSteps(90);
+    assertThat(shard.hosts).filteredOn(host -> host.replica.hasCongestedLink()).hasSize(1);
+
+    shard.runSteps(200);
+    assertThat(shard.hosts).noneMatch(host -> host.replica.hasCongestedLink());
+  }
+
   @Test
   void replicaReportsItsBacklogAfterACut() {
     MemoryShard shard = startShard();

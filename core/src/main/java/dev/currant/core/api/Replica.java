@@ -122,6 +122,12 @@ public interface Replica {
   boolean hasCongestedLink();
 
   /**
+   * Reports that the node's forwarded requests meet a queue, so that a donor slows its transfer
+   * down for {@code durationNanos}. Thread-safe.
+   */
+  void reportForwardingQueue(long durationNanos);
+
+  /**
    * Returns whether this voter reaches too few voters for a write, and knows of no update in
    * progress, so that no deadline that has passed can be extended. Thread-safe.
    */

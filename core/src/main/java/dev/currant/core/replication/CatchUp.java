@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ public final class CatchUp {
   /** While other streams are trusted, they usually make the fetch unnecessary within this time. */
   private static final long GRACE_NANOS = 500 * MILLISECOND;
 
+  /** Longer than the usual time between two frames of a snapshot. */
+  private static final long BACKLOG_NOTICE_NANOS = 50 * MILLISECOND;
+
   private static final int MAX_REMEMBERED_VERSION_COUNT = 150_000;
 
   private final LocalReplica local;
@@ -39,6 +43,7 @@ public final class CatchUp {
   private final VotePublisher publisher;
   private final long[] lastFailureNanos;
   private final LongOpenHashSet fetchedVersions = new LongOpenHashSet();
+  private final AtomicLong queueEndNanos = new AtomicLong(Times.DISTANT_PAST);
   private @Nullable ActiveFetch activeFetch;
   private boolean hasDiscardedDisk;
 
@@ -55,6 +60,15 @@ public final class CatchUp {
   /** Returns the replica index of the current donor, or -1. */
   public int getDonorIndex() {
     return activeFetch == null ? -1 : activeFetch.donorIndex;
+  }
+
+  /** Asks the donor to slow down for {@code durationNanos}. Thread-safe. */
+  public void reportQueue(long durationNanos) {
+    queueEndNanos.accumulateAndGet(local.getNowNanos() + durationNanos, Math::max);
+  }
+
+  public boolean needsCongestionNotice(Peer peer, long nowNanos) {
+    return getDonorIndex() == peer.index && nowNanos < queueEndNanos.get();
   }
 
   /** Returns whether the replica must stop, so that it restarts with an empty disk. */
@@ -162,6 +176,11 @@ public final class CatchUp {
     @Override
     public void observeDonorClock(long donorClock) {
       local.observeVoterClock(donorClock);
+    }
+
+    @Override
+    public void observeBacklog() {
+      reportQueue(BACKLOG_NOTICE_NANOS);
     }
 
     @Override

@@ -38,6 +38,9 @@ public interface CatchUpSource {
     /** Must be called with the donor's clock, read after the rows, before importing those rows. */
     void observeDonorClock(long donorClock);
 
+    /** Reports that the donor sends faster than the network delivers. */
+    default void observeBacklog() {}
+
     /**
      * Delivers replayed rows, after {@link #observeDonorClock}. The replica logs and installs them,
      * then runs {@code onAccepted} on its thread. The source bounds its unaccepted deliveries.

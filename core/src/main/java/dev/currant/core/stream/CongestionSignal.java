@@ -35,8 +35,12 @@ final class CongestionSignal {
     queueStartNanos =
         queueNanos > MAX_QUEUE_NANOS ? Math.min(queueStartNanos, nowNanos) : Times.DISTANT_FUTURE;
     if (nowNanos - queueStartNanos >= MIN_QUEUE_DURATION_NANOS) {
-      endNanos = Math.max(endNanos, nowNanos + QUEUE_SIGNAL_NANOS);
+      recordLastingQueue(nowNanos);
     }
+  }
+
+  void recordLastingQueue(long nowNanos) {
+    endNanos = Math.max(endNanos, nowNanos + QUEUE_SIGNAL_NANOS);
   }
 
   /** A rate limit without a queue shows only as a rise of the loss. */

@@ -139,6 +139,10 @@ public final class Pacer {
     congestion.recordQueue(transitNanos + negatedBaseTransits.getMaximum(nowNanos), nowNanos);
   }
 
+  public void recordCongestionNotice(long nowNanos) {
+    congestion.recordLastingQueue(nowNanos);
+  }
+
   /** Returns the time until which bulk transfers should yield to this link's packets. */
   public long getCongestionEndNanos() {
     return congestion.getEndNanos();

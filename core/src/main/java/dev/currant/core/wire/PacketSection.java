@@ -6,7 +6,8 @@ import java.util.List;
 
 /** One decoded {@link Section} of a packet. */
 public sealed interface PacketSection
-    permits DeadlineClockReport,
+    permits CongestionNotice,
+        DeadlineClockReport,
         DiskReport,
         HoldReport,
         PeerStatus,
@@ -86,6 +87,7 @@ public sealed interface PacketSection
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
             case DEADLINE_CLOCK_REPORT -> DeadlineClockReport.decodeFrom(buffer);
+            case CONGESTION_NOTICE -> CongestionNotice.decodeFrom(buffer);
             case DISK_REPORT -> DiskReport.decodeFrom(buffer);
             case SEQUENCER_STATUS -> SequencerStatus.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);

@@ -20,7 +20,8 @@ public enum Section {
   DISK_REPORT(20),
   /** A linear combination of the segments of a {@link ParityWindow}. From feature level 2. */
   WINDOW_PARITY(30),
-  DEADLINE_CLOCK_REPORT(70);
+  DEADLINE_CLOCK_REPORT(70),
+  CONGESTION_NOTICE(75);
 
   /**
    * A section with this code or a higher one continues with an unsigned 16-bit length. A release

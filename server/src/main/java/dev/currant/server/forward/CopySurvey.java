@@ -43,6 +43,12 @@ public final class CopySurvey {
     return getRecentResult().bestVoterState.compareTo(localState) < 0;
   }
 
+  /** Returns for how much longer the forwarded requests count as queued, or 0. */
+  public long getQueuedNanos() {
+    long endNanos = context.queueEndNanos().get();
+    return endNanos == 0 ? 0 : Math.max(0, endNanos - context.getNanos());
+  }
+
   /** Links are probed only on demand, and so only while the local copy is slow. */
   private Result getRecentResult() {
     Result latest = result;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -89,7 +90,8 @@ public final class Forwarder {
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
       routers.add(
           new ShardForwarder(
-              new Link.Context(clock, connector, eventLoop, clusterId, region, tls),
+              new Link.Context(
+                  clock, connector, eventLoop, clusterId, region, tls, new AtomicLong()),
               shardIndex,
               targets));
     }

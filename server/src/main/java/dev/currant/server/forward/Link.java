@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +33,19 @@ import org.jspecify.annotations.Nullable;
  * a probe. Owned by its event loop.
  */
 final class Link implements Target {
-  /** What the links of one shard share. Without {@code tls}, they are plaintext. */
+  /**
+   * What the links of one shard share. Without {@code tls}, they are plaintext.
+   *
+   * @param queueEndNanos until when the requests of any link count as queued, or 0
+   */
   record Context(
       LongSupplier clock,
       Connector connector,
       EventLoop eventLoop,
       String clusterId,
       String localRegion,
-      @Nullable PeerTls tls) {
+      @Nullable PeerTls tls,
+      AtomicLong queueEndNanos) {
     /**
      * Returns monotonic time, anchored once to Unix-epoch nanoseconds as the CLOCK option requires.
      */
@@ -104,6 +110,7 @@ final class Link implements Target {
 
   private final Context linkContext;
   private final FailureDetector detector = new FailureDetector(PROBE_TIMEOUT_NANOS);
+  private final QueueDetector queueDetector = new QueueDetector();
   private final EventLoop eventLoop;
   private final Address address;
   private final @Nullable PeerTls tls;
@@ -453,6 +460,10 @@ final class Link implements Target {
       reportNanos = nowNanos;
       boolean wasServing = detector.isServing();
       detector.recordProbeReply(nowNanos, state);
+      long queuedNanos = queueDetector.recordProbe(nowNanos - probeSentNanos, getRoundTripNanos());
+      if (queuedNanos > 0 && awaitedReplyCount > 0) {
+        linkContext.queueEndNanos().accumulateAndGet(nowNanos + queuedNanos, Math::max);
+      }
       listener.observeProbeReply(Link.this, report, wasServing, probeSentNanos, nowNanos);
     }
 

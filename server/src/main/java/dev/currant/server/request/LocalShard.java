@@ -126,7 +126,17 @@ public final class LocalShard {
     slowerThanOtherCopies =
         (isResuming || (instance != null && instance.hasSlowColdCache(handbackFence.isEnabled())))
             && forwarder.getCopySurvey(shardIndex).mayHaveReadyCopy();
+    if (instance != null && (!serving || slowerThanOtherCopies)) {
+      reportForwardingQueue(instance.replica());
+    }
     return serving || answersBeforeServing ? view : null;
+  }
+
+  private void reportForwardingQueue(Replica replica) {
+    long queuedNanos = forwarder.getCopySurvey(shardIndex).getQueuedNanos();
+    if (queuedNanos > 0) {
+      replica.reportForwardingQueue(queuedNanos);
+    }
   }
 
   /**

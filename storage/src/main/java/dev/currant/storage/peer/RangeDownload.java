@@ -41,6 +41,7 @@ final class RangeDownload implements AutoCloseable {
       CatchUpProgress progress,
       Supplier<PurgeState> purgeState,
       SnapshotOrigin origin,
+      BacklogDetector backlogDetector,
       Consumer<Chunk> chunkConsumer) {}
 
   private static final long MIN_FILE_BYTES = 64L << 20;
@@ -86,8 +87,8 @@ final class RangeDownload implements AutoCloseable {
     visibleThrough = start.getLong();
     acceptedSlots = destination.origin().acceptManifest(start);
     requireAcceptedRows(destination.purgeState().get(), visibleThrough, purgeBound);
-    Frame frame = connection.receiveFrame();
-    for (; frame.type() != FrameType.END; frame = connection.receiveFrame()) {
+    Frame frame = receiveRows(connection);
+    for (; frame.type() != FrameType.END; frame = receiveRows(connection)) {
       writeRows(frame.requireType(FrameType.ROWS));
     }
     EntryReceiver.StreamEnd end = EntryReceiver.StreamEnd.readEnd(frame.payload());
@@ -95,6 +96,18 @@ final class RangeDownload implements AutoCloseable {
     purgeBound = end.purgeBound();
     finishChunk(range.endSlot());
     reportProgress(currentSlot, range.endSlot(), 0, 0);
+  }
+
+  private Frame receiveRows(FrameConnection connection) throws IOException {
+    long startNanos = System.nanoTime();
+    Frame frame = connection.receiveFrame();
+    if (frame.type() == FrameType.ROWS) {
+      long nowNanos = System.nanoTime();
+      destination
+          .backlogDetector()
+          .recordFrame(frame.payload().getLong(0), nowNanos - startNanos, nowNanos);
+    }
+    return frame;
   }
 
   @Override

@@ -62,6 +62,9 @@ final class SnapshotImport {
   private final AtomicInteger runningThreadCount = new AtomicInteger();
   private final StorageThreads threads = new StorageThreads(this::recordFailure);
 
+  /** The donor of a move is in another shard, and gets no notices. */
+  private Runnable backlogListener = () -> {};
+
   SnapshotImport(
       Target target,
       OpenConnections connections,
@@ -76,7 +79,8 @@ final class SnapshotImport {
   }
 
   /** After a failure, the chunks that had arrived are imported, and are not fetched again. */
-  void importSnapshot(SnapshotPlan plan) throws IOException {
+  void importSnapshot(SnapshotPlan plan, Runnable newBacklogListener) throws IOException {
+    backlogListener = newBacklogListener;
     ImportProgress imported = target.importProgress();
     importSlots(
         plan,
@@ -135,6 +139,7 @@ final class SnapshotImport {
             target.progress(),
             target.purgeState(),
             origin,
+            new BacklogDetector(backlogListener),
             finishedChunks::add);
     int threadCount =
         Math.min(

@@ -131,7 +131,7 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
               rows -> EntryReceiver.deliverRows(rows, connections, listener));
       try {
         new SnapshotImport(target, connections, donorIndex, origin, listener::observeDonorClock)
-            .importSnapshot(plan);
+            .importSnapshot(plan, listener::observeBacklog);
       } catch (DiskFullException error) {
         throw fitsEmptyDisk(plan) ? new OutdatedRowsException(error) : error;
       }

@@ -19,7 +19,7 @@ final class TransferPacer {
   private static final long REDUCTION_INTERVAL_NANOS = 200_000_000;
 
   /** The share of the rate that is used during congestion, so that the queue drains. */
-  private static final double DRAINING_SHARE = 0.5;
+  private static final double DRAINING_SHARE = 0.3;
 
   // The growth is slow after congestion, since the queue that ends it is in proportion to it.
   private static final double MIN_GROWTH_PER_SECOND = 0.05;
