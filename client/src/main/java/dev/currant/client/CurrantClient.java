@@ -94,6 +94,15 @@ public interface CurrantClient extends Commands, AutoCloseable {
         getClass() + " does not implement fetchShardGenerations");
   }
 
+  /**
+   * Returns a number that rises whenever a reshard removes a shard, and rarely otherwise. A node of
+   * release 0.3.0 refuses the call with {@code ERR}.
+   */
+  default int fetchLastRemovalStep(RequestOptions options) {
+    throw new UnsupportedOperationException(
+        getClass() + " does not implement fetchLastRemovalStep");
+  }
+
   /** Returns the shard that owns {@code slot}, by this client's slot map. */
   default int getShardIndex(int slot) {
     throw new UnsupportedOperationException(getClass() + " does not implement getShardIndex");

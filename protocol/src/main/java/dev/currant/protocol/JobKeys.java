@@ -3,6 +3,7 @@ package dev.currant.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /**
  * The reserved keys under which {@code import}, {@code delete} and {@code restore} record their
@@ -15,6 +16,12 @@ public final class JobKeys {
 
   private static final byte[] PREFIX = PREFIX_TEXT.getBytes(ISO_8859_1);
 
+  /** Starts the name of a checkpoint, after the namespace. */
+  public static final String CHECKPOINT_NAME_PREFIX = "checkpoint:";
+
+  private static final Pattern CHECKPOINT_KEY =
+      Pattern.compile(Pattern.quote(PREFIX_TEXT) + "(user:[^:]*:)?" + CHECKPOINT_NAME_PREFIX);
+
   private JobKeys() {}
 
   /** Returns the reserved key for {@code name}, which must be ASCII and may have a hash tag. */
@@ -25,6 +32,10 @@ public final class JobKeys {
   /** Returns the start of the names that belong to a named user. The default user has none. */
   public static String formatNamespace(String userName) {
     return userName.equals("default") ? "" : "user:" + userName + ":";
+  }
+
+  public static boolean isCheckpointKey(byte[] key) {
+    return isJobKey(key) && CHECKPOINT_KEY.matcher(new String(key, ISO_8859_1)).lookingAt();
   }
 
   public static boolean isJobKey(byte[] key) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,24 @@ final class EarlierExportTest {
               .allSatisfy(reply -> assertThat(reply).isInstanceOf(List.class));
         }
       }
+    }
+  }
+
+  /** Bugs 109 and 1642. */
+  @Test
+  void earlierImportsAreRefused() throws IOException {
+    String boundScan = "CSCAN 0 WITHVALUES COUNT 1 CONFIDENCE 1 DEADLINE 10000";
+    String checkpointWrite = "CSET \377\0currant-job:user:prices:checkpoint:content:0 {}";
+    try (TestClient client = cluster.connectTo("a0")) {
+      for (String command : List.of(boundScan, checkpointWrite)) {
+        assertThat(sendTagged(client, command)).asString().startsWith("-ERR import, delete");
+      }
+      assertThat(
+              List.of(
+                  sendTagged(client, boundScan + " MAXVALUE 1048576"),
+                  sendTagged(client, "CSCAN 0 WITHVALUES COUNT 1 CONFIDENCE 1"),
+                  sendTagged(client, checkpointWrite + " IFVERSION 0000000000000000")))
+          .allSatisfy(reply -> assertThat(reply).isInstanceOf(List.class));
     }
   }
 

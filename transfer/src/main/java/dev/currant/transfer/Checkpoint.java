@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param generations of the shards that owned slots at the segment's start
  * @param formerGenerations of the shards that owned slots earlier in the job. Null only in JSON of
  *     release 0.3.0.
+ * @param removalStep see {@link ClusterReader#fetchLastRemovalStep}; null if unknown
  * @param mayHaveAttemptsInFlight whether writes of this job, or of one that it replaced, may still
  *     arrive at a node
  * @param undecidedRowCount the confirmed rows that were reported as possibly never applied
@@ -31,6 +32,7 @@ record Checkpoint(
     List<BatchBoundary> batchBoundaries,
     List<String> generations,
     @Nullable List<String> formerGenerations,
+    @Nullable Integer removalStep,
     boolean mayHaveAttemptsInFlight,
     long undecidedRowCount,
     @Nullable NavigableMap<Integer, Long> startBounds) {
@@ -45,6 +47,7 @@ record Checkpoint(
         List.of(),
         List.of(),
         List.of(),
+        /* removalStep= */ null,
         mayHaveAttemptsInFlight,
         0,
         new TreeMap<>());

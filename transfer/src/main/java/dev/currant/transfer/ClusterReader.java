@@ -86,6 +86,15 @@ final class ClusterReader {
     return retrier.retryCall("a read", () -> client.fetchShardGenerations(OPTIONS));
   }
 
+  /** Returns null while a node runs release 0.3.0. */
+  @Nullable Integer fetchLastRemovalStep() throws IOException, InterruptedException {
+    try {
+      return retrier.retryCall("a read", () -> client.fetchLastRemovalStep(OPTIONS));
+    } catch (CurrantException.InvalidRequestException refusedOption) {
+      return null;
+    }
+  }
+
   /** Reads a few keys in one batch. */
   List<ReadResult> readRowsByQuorum(List<byte[]> keys) throws IOException, InterruptedException {
     return retrier.retryCall(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out from the shards' generations whether rows that a job has confirmed may be lost. The
@@ -19,7 +20,14 @@ final class GenerationCheck {
   /** Of the shards that have given up all their slots during the job. They can get slots again. */
   private final Set<String> formerGenerations;
 
-  GenerationCheck(List<String> currentGenerations, List<String> formerGenerations) {
+  /** See {@link ClusterReader#fetchLastRemovalStep}. */
+  private @Nullable Integer removalStep;
+
+  GenerationCheck(
+      List<String> currentGenerations,
+      List<String> formerGenerations,
+      @Nullable Integer removalStep) {
+    this.removalStep = removalStep;
     this.currentGenerations = currentGenerations;
     this.formerGenerations = new TreeSet<>(formerGenerations);
   }
@@ -30,6 +38,30 @@ final class GenerationCheck {
 
   List<String> listFormerGenerations() {
     return List.copyOf(formerGenerations);
+  }
+
+  @Nullable Integer getRemovalStep() {
+    return removalStep;
+  }
+
+  /** Returns whether the job has seen a shard give up its slots. */
+  boolean hasFormerShard() {
+    return !formerGenerations.isEmpty();
+  }
+
+  /**
+   * Takes the next result of {@link ClusterReader#fetchLastRemovalStep}. A shard that was added and
+   * removed between two lists is in neither.
+   *
+   * @throws IllegalStateException if a shard was removed, unless {@code trustsRemovedShards}
+   */
+  void advanceRemovalStep(@Nullable Integer newStep, boolean trustsRemovedShards) {
+    if (newStep != null) {
+      if (removalStep != null && newStep > removalStep && !trustsRemovedShards) {
+        throw createRemovalException();
+      }
+      removalStep = newStep;
+    }
   }
 
   /**
@@ -62,12 +94,16 @@ final class GenerationCheck {
               .formatted(String.join(" or ", started), ImportJob.RESTART_REMEDY));
     }
     if (!ended.isEmpty() && !trustsRemovedShards) {
-      throw new IllegalStateException(
-          "a reshard has removed %d of the shards since this job last checked them. If none of them was erased or recovered by force in that time, pass --trust-removed-shards to resume. Otherwise pass %s"
-              .formatted(ended.size(), ImportJob.RESTART_REMEDY));
+      throw createRemovalException();
     }
     formerGenerations.addAll(ended);
     currentGenerations = generations;
+  }
+
+  private static IllegalStateException createRemovalException() {
+    return new IllegalStateException(
+        "a reshard has removed shards since this job last checked them. If none of them was erased or recovered by force in that time, pass --trust-removed-shards to resume. Otherwise pass "
+            + ImportJob.RESTART_REMEDY);
   }
 
   private List<String> listUnknown(List<String> generations) {

@@ -88,7 +88,7 @@ public final class Importer {
   /** The last key of {@code batchBoundaries}, which is too slow to look up for every row. */
   private volatile long filteredRowCount;
 
-  private GenerationCheck generationCheck = new GenerationCheck(List.of(), List.of());
+  private GenerationCheck generationCheck = new GenerationCheck(List.of(), List.of(), null);
   private NavigableMap<Integer, Long> startBounds = new TreeMap<>();
   private long segmentStartIndex;
   private long segmentEndNanos;
@@ -200,8 +200,10 @@ public final class Importer {
     generationCheck =
         new GenerationCheck(
             job.isResumed() ? checkpoint.generations() : generations,
-            Objects.requireNonNullElse(checkpoint.formerGenerations(), List.of()));
+            Objects.requireNonNullElse(checkpoint.formerGenerations(), List.of()),
+            checkpoint.removalStep());
     generationCheck.advanceTo(generations, trustsRemovedShards);
+    generationCheck.advanceRemovalStep(cluster.fetchLastRemovalStep(), trustsRemovedShards);
   }
 
   private void addBoundary(BatchBoundary boundary) {
@@ -277,6 +279,8 @@ public final class Importer {
 
   private void checkGenerations() throws IOException, InterruptedException {
     generationCheck.advanceWithinRun(cluster.fetchShardGenerations());
+    generationCheck.advanceRemovalStep(
+        cluster.fetchLastRemovalStep(), trustsRemovedShards || generationCheck.hasFormerShard());
   }
 
   /** Records that no row of the segment was written, so that a rerun need not read their keys. */
@@ -299,6 +303,7 @@ public final class Importer {
         List.copyOf(batchBoundaries.values()),
         generationCheck.getCurrentGenerations(),
         generationCheck.listFormerGenerations(),
+        generationCheck.getRemovalStep(),
         confirmedRowCount < reservedRowCount,
         countUndecidedRows(),
         startBounds);

@@ -123,7 +123,7 @@ final class JobStore {
   }
 
   private static String getCheckpointName(JobInput job) {
-    return "checkpoint:" + job.listJobNames().getFirst();
+    return JobKeys.CHECKPOINT_NAME_PREFIX + job.listJobNames().getFirst();
   }
 
   private byte[] createCheckpointKey(JobInput job) {

@@ -247,15 +247,31 @@ class ImportJobTest extends ImportFixture {
 
   @Test
   void stopsIfAnAddedShardHasLostWrites() {
-    GenerationCheck check = new GenerationCheck(List.of("1-0-0"), List.of());
+    GenerationCheck check = new GenerationCheck(List.of("1-0-0"), List.of(), null);
     assertThatThrownBy(() -> check.advanceTo(List.of("1-0-0", "2-1-0"), true))
         .hasMessageContaining("2-1-0");
+  }
+
+  /** Bug 1643. */
+  @Test
+  void stopsIfAShardWasAddedAndRemovedBetweenTwoChecks() throws Exception {
+    node.removalStep = 4;
+    node.outcomes =
+        _ -> {
+          node.removalStep = 8;
+          return Outcome.COMMITTED;
+        };
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThatThrownBy(() -> importRows("a1")).hasMessageContaining("--trust-removed-shards");
+    }
+    trustsRemovedShards = true;
+    assertThat(importRows("a1").rowCount()).isEqualTo(1);
   }
 
   /** Bug 1581. */
   @Test
   void acceptsAShrinkAndAGrowthOnlyWithTheOption() {
-    GenerationCheck check = new GenerationCheck(List.of("1-0-0", "2-0-0"), List.of());
+    GenerationCheck check = new GenerationCheck(List.of("1-0-0", "2-0-0"), List.of(), null);
     List<String> generations = List.of("1-0-0", "3-0-0");
     assertThatThrownBy(() -> check.advanceWithinRun(generations))
         .hasMessageContaining("--trust-removed-shards");
@@ -265,7 +281,7 @@ class ImportJobTest extends ImportFixture {
 
   @Test
   void acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince() {
-    GenerationCheck check = new GenerationCheck(List.of("1-1-5", "2-0-0"), List.of());
+    GenerationCheck check = new GenerationCheck(List.of("1-1-5", "2-0-0"), List.of(), null);
     check.advanceWithinRun(List.of("2-0-0"));
     assertThatThrownBy(() -> check.advanceWithinRun(List.of("1-2-9", "2-0-0")))
         .hasMessageContaining("erased");

@@ -66,6 +66,8 @@ final class MockNode implements AutoCloseable {
   /** The reply of every shard to {@code GENERATION}. */
   volatile String generation = "1-0-0";
 
+  volatile int removalStep;
+
   /** The values of the reserved keys, which {@link #outcomes} does not affect. */
   final Map<String, String> jobRows = new ConcurrentHashMap<>();
 
@@ -250,7 +252,8 @@ final class MockNode implements AutoCloseable {
       case "CGET" -> "*5" + formatItem(command.get(1), false).substring(2) + token;
       case "CUPDATE" -> executeStore(command.subList(3, 7)) + token;
       case "HEALTH" -> "+READY " + clock.get() + "\r\n";
-      case "GENERATION" -> formatBulk(generation);
+      case "GENERATION" ->
+          formatBulk(command.contains("REMOVALSTEP") ? Integer.toString(removalStep) : generation);
       case "CSCAN" ->
           "*3\r\n$1\r\n0\r\n*0\r\n"
               + formatBulk(createToken(command.get(1).equals("0") ? firstSlotLeadNanos : 0));

@@ -216,6 +216,11 @@ public final class MultiplexingClient implements CurrantClient {
   }
 
   @Override
+  public int fetchLastRemovalStep(RequestOptions options) {
+    return new ClientSession(context, dispatcherTable).fetchLastRemovalStep(options);
+  }
+
+  @Override
   public int getShardIndex(int slot) {
     return dispatcherTable.getRoutes().getShardIndex(slot);
   }

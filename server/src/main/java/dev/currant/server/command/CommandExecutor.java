@@ -67,7 +67,13 @@ public final class CommandExecutor {
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands =
         new KeyCommands(
-            arguments, writer, settings, dispatcher, blockingTasks, services.redirector());
+            arguments,
+            writer,
+            settings,
+            dispatcher,
+            blockingTasks,
+            services.redirector(),
+            () -> services.config().getTopology());
     connectionCommands = new ConnectionCommands(arguments, writer, services.credentialStore());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());
     diagnosticCommands = new DiagnosticCommands(arguments, services, blockingTasks);

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.Slots;
+import dev.currant.server.config.Topology;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.ChangesRequest;
 import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.EarlierImport;
 import dev.currant.server.request.ExplainRequest;
 import dev.currant.server.request.GenerationRequest;
 import dev.currant.server.request.KeyCountRequest;
@@ -20,6 +22,7 @@ import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.User;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of the commands that read keys. Owned by one I/O thread. */
@@ -36,6 +39,7 @@ final class KeyCommands {
   private final Dispatcher dispatcher;
   private final BlockingTasks blockingTasks;
   private final ClientRedirector redirector;
+  private final Supplier<Topology> topology;
   private final OptionParser optionParser;
   private final ReadCommands reads;
   private final WriteCommands writes;
@@ -46,7 +50,9 @@ final class KeyCommands {
       RequestSettings settings,
       Dispatcher dispatcher,
       BlockingTasks blockingTasks,
-      ClientRedirector redirector) {
+      ClientRedirector redirector,
+      Supplier<Topology> topology) {
+    this.topology = topology;
     this.arguments = arguments;
     this.writer = writer;
     this.settings = settings;
@@ -126,6 +132,11 @@ final class KeyCommands {
         return null;
       }
       case GENERATION -> {
+        if (arguments.getCount() > 1 && arguments.matchesName(1, "REMOVALSTEP")) {
+          optionParser.parseOptions(session, 2, false);
+          writer.writeBulk(Integer.toString(topology.get().findLastRemovalStep()));
+          return null;
+        }
         optionParser.parseOptions(session, 1, false);
         dispatcher.reads.prepareRead(settings, session.readOnly);
         return new GenerationRequest(session.connection.getReplies(), dispatcher, settings);
@@ -314,6 +325,9 @@ final class KeyCommands {
       index += 2;
     }
     optionParser.chargeQueuedTime(false);
+    if (withValues) {
+      EarlierImport.refuseBoundScan(settings, cursor, rowLimit);
+    }
     dispatcher.reads.prepareRead(settings, session.readOnly);
     ScanRequest.Query query =
         new ScanRequest.Query(

@@ -11,6 +11,7 @@ import dev.currant.protocol.Versions;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.EarlierImport;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.request.UpdateGroup;
@@ -139,6 +140,9 @@ final class WriteCommands {
     }
 
     checkPlainWrite(session, replace.value() != null);
+    if (replace.value() != null) {
+      EarlierImport.refuseCheckpointWrite(dispatcher.shard, key);
+    }
     if (replace.expiry().setsDeadline()) {
       requireFinalizedUpgrade();
     }

@@ -47,6 +47,22 @@ final class ShardChanges {
             state.ballot(), state.proposal(), step.number(), step.moves(), state.movedRanges()));
   }
 
+  /**
+   * A step that removes shards adds none and moves no slot, so it is the last one that has left no
+   * trace. So is a step whose slots have all moved twice since.
+   */
+  static int findLastRemovalStep(Topology topology) {
+    ReshardState state = topology.resharding();
+    BitSet tracedSteps = new BitSet();
+    topology.shards().forEach(shard -> tracedSteps.set(shard.addedStep()));
+    state.activeMoves().forEach(move -> tracedSteps.set(move.epoch()));
+    for (ReshardState.MovedRange range : state.movedRanges()) {
+      tracedSteps.set(range.epoch());
+      tracedSteps.set(range.previousEpoch());
+    }
+    return Math.max(0, tracedSteps.previousClearBit(state.appliedStep()));
+  }
+
   /** Completes those of {@code moves} that are active. Each raises the version by 1. */
   static Topology completeMoves(Topology topology, List<SlotMove> moves) {
     ReshardState state = topology.resharding();

@@ -445,6 +445,11 @@ public record Topology(
     return ShardChanges.applyStep(this, step);
   }
 
+  /** Returns a step number that rises whenever a shard is removed, and rarely otherwise. */
+  public int findLastRemovalStep() {
+    return ShardChanges.findLastRemovalStep(this);
+  }
+
   /** Gives the slots of {@code move} to its destination, if that move is active. */
   public Topology completeMove(SlotMove move) {
     return ShardChanges.completeMoves(this, List.of(move));

@@ -78,6 +78,19 @@ class ReshardTopologyTest {
   }
 
   @Test
+  void onlyARemovalRaisesTheRemovalStep() {
+    SlotMove returningMove = new SlotMove(3, 3, 1, SECOND_MOVE.slots());
+    Topology emptied =
+        applyNextStep(MOVED, 4, List.of(), returningMove).completeMove(returningMove);
+    Topology shrunk = applyNextStep(emptied, 3, List.of());
+    Topology regrown = applyNextStep(shrunk, 4, List.of(createNode("a3", 3, 0)));
+
+    assertThat(List.of(INITIAL, GROWN, MOVING, MOVED, emptied, shrunk, regrown))
+        .map(Topology::findLastRemovalStep)
+        .containsExactly(0, 0, 0, 0, 0, 4, 4);
+  }
+
+  @Test
   void versionsConvergeInAnyOrderAndSurviveTheFile() {
     SlotMove returningMove = new SlotMove(3, 3, 1, SECOND_MOVE.slots());
     Topology emptied =

@@ -280,6 +280,17 @@ public final class ClientSession implements Session {
   }
 
   public List<String> fetchShardGenerations(RequestOptions options) {
+    return requestGenerations(options, /* fetchesRemovalStep= */ false);
+  }
+
+  public int fetchLastRemovalStep(RequestOptions options) {
+    return requestGenerations(options, /* fetchesRemovalStep= */ true).stream()
+        .mapToInt(Integer::parseInt)
+        .max()
+        .orElseThrow();
+  }
+
+  private List<String> requestGenerations(RequestOptions options, boolean fetchesRemovalStep) {
     SlotRoutes routes = getRoutes();
     List<CompletableFuture<String>> replies =
         IntStream.range(0, Slots.SLOT_COUNT)
@@ -289,7 +300,9 @@ public final class ClientSession implements Session {
             .mapToObj(
                 shardIndex ->
                     submitRequest(
-                        routes, new GenerationRequest(getDispatcher(shardIndex), tokens, options)))
+                        routes,
+                        new GenerationRequest(
+                            getDispatcher(shardIndex), tokens, options, fetchesRemovalStep)))
             .toList();
     return replies.stream().map(context.platform::awaitResult).toList();
   }

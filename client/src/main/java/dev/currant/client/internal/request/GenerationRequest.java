@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class GenerationRequest extends SingleKeyRequest<String> {
   private static final byte[] GENERATION = RespEncoder.encodeArguments("GENERATION");
 
-  public GenerationRequest(Owner owner, SessionTokens session, RequestOptions options) {
+  private final boolean fetchesRemovalStep;
+
+  public GenerationRequest(
+      Owner owner, SessionTokens session, RequestOptions options, boolean fetchesRemovalStep) {
     super(owner, session, options, new byte[0], 0);
+    this.fetchesRemovalStep = fetchesRemovalStep;
   }
 
   @Override
@@ -23,12 +27,15 @@ public final class GenerationRequest extends SingleKeyRequest<String> {
 
   @Override
   int getArgumentCount() {
-    return 1;
+    return fetchesRemovalStep ? 2 : 1;
   }
 
   @Override
   void encodeCommand(RespEncoder writer) {
     writer.writeRaw(GENERATION);
+    if (fetchesRemovalStep) {
+      writer.writeBulk("REMOVALSTEP");
+    }
   }
 
   @Override
