@@ -62,6 +62,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Import, export and backup](import.md), and [job records in the cluster](import-job-records.md)
 - [Imports beside atomic updates](bug-1501-import-takes-update-for-a-write.md), [backfills beside them](bug-1506-backfill-meets-an-update.md), and [comparisons](bug-1507-comparison-ignores-attributes.md)
 - [Two runs of one import](import-lease.md), [a rerun after an unseen end](import-after-an-unseen-end.md), and [imports across reshards](bug-1581-false-report-of-an-erased-shard.md)
+- [Imports of earlier releases](bug-1642-earlier-import-skips-rows.md), and [a shard that came and went](bug-1643-import-misses-a-temporary-shard.md)
 - [Restoring one shard](bug-1509-no-command-reloads-one-shard.md), and [hashes in text files](bug-1508-hash-fields-are-decoded.md)
 - [Backfill beside live writes](backfill.md)
 - [Purging tombstones](tombstone-purge.md)

@@ -7,10 +7,9 @@
 **Fix.** The file is compared apart from the options. An earlier release's checkpoint of the same file gets an error, and so does an interrupted run with other options.
 Only `--restart` then starts over.
 
-**Not fixable here.** The tool of 72d2396 takes a purge bound for a later write. Resumed against an upgraded cluster that had purged, it left out 18,041 of 20,000 rows in the tester's run.
+**The old tool.** That of 72d2396 takes a purge bound for a later write. Resumed against an upgraded cluster that had purged, it left out 18,041 of 20,000 rows in the tester's run.
 Nodes must report that bound, or sessions would see versions go backwards: after the purge, an unwritten key cannot be told from one whose delete the session has read.
-Nor can they refuse the tool, whose reads are those of any program on that release's Java client, which must keep working.
-`PurgeFaultTest.expectedFailureUnwrittenKeyPassesTheVersionBoundOfAnImport` applies the old tool's comparison; CI does not build that tool. Finish imports before the upgrade, and use the new tool after it.
+Its reads are those of any program on that release's Java client, so refusing it seemed impossible. Nodes now [refuse its first scan](bug-1642-earlier-import-skips-rows.md).
 
 **Tests.** `CheckpointFileTest`: `refusesTheCheckpointOfAnEarlierRelease` and `refusesOtherOptionsForAnInterruptedRun`.
 

@@ -2,7 +2,6 @@ package dev.currant.simulation.node;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadResult;
@@ -231,19 +230,6 @@ class PurgeFaultTest {
 
     assertThat(shard.getReplica(0).getPurgeBound()).isZero();
     assertThat(shard.getReplica(0).describeStatus()).containsEntry("purge_waiting_for", "restart");
-  }
-
-  /** Known issue: see journal/bug-109-upgrade-restarts-import.md. */
-  @Test
-  void expectedFailureUnwrittenKeyPassesTheVersionBoundOfAnImport() {
-    startShard(3, 10, 4);
-    long versionBound = shard.writeKey(OTHER_KEY, VALUE);
-    purgeKey(OTHER_KEY);
-    long version = shard.awaitSuccess(shard.startRead(0, KEY, Runnable::run)).row.version;
-
-    // The import of 72d2396 skips the row unless this assertion holds.
-    assertThatThrownBy(() -> assertThat(version).isLessThanOrEqualTo(versionBound))
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test
