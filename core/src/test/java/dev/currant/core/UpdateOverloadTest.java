@@ -38,6 +38,17 @@ class UpdateOverloadTest implements RequestCallback<List<UpdateReply>> {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void excessUpdatesGetBusyAndGoodputStays(int senderCount) {
+    assertThat(measureGoodputShare(senderCount)).isGreaterThan(0.6);
+  }
+
+  /** An expected failure: see journal/bug-1546-update-overload-gives-unknown.md. */
+  @Test
+  void knownIssueGoodputOfOneSenderFallsBelowFourFifths() {
+    assertThat(measureGoodputShare(/* senderCount= */ 1)).isLessThan(0.8);
+  }
+
+  /** Returns the goodput at three times the sustained rate, as a share of that rate. */
+  private double measureGoodputShare(int senderCount) {
     shard.maxPacketsPerStep = PACKETS_PER_MILLI;
     sendUpdates(1_500, SUSTAINED_UPDATES_PER_MILLI, senderCount, Integer.MAX_VALUE);
     assertThat(failureCounts).isEmpty();
@@ -47,7 +58,7 @@ class UpdateOverloadTest implements RequestCallback<List<UpdateReply>> {
     sendUpdates(2_000, 3 * SUSTAINED_UPDATES_PER_MILLI, senderCount, Integer.MAX_VALUE);
 
     assertThat(failureCounts).containsOnlyKeys(ErrorCode.BUSY);
-    assertThat(successCount).isGreaterThan(2_000 * SUSTAINED_UPDATES_PER_MILLI * 6 / 10);
+    return successCount / (2_000.0 * SUSTAINED_UPDATES_PER_MILLI);
   }
 
   @Test
@@ -57,6 +68,14 @@ class UpdateOverloadTest implements RequestCallback<List<UpdateReply>> {
 
     assertThat(failureCounts).isEmpty();
     assertThat(successCount).isEqualTo(60_000);
+  }
+
+  @Test
+  void burstOfFiveThousandKeysFailsNoUpdate() {
+    sendUpdates(1, 5_000, /* senderCount= */ 1, Integer.MAX_VALUE);
+    shard.runSteps(1_000);
+
+    assertThat(successCount).isEqualTo(5_000);
   }
 
   @Test

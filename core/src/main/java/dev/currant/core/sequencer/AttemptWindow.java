@@ -18,7 +18,10 @@ final class AttemptWindow {
   private static final double MIN_COST = 128 * FULL_COST;
 
   /** A busy machine has queues at any load, so only late attempts lower the limit below this. */
-  private static final double INITIAL_COST = 1024 * FULL_COST;
+  private static final double MIN_QUEUED_COST = 1024 * FULL_COST;
+
+  /** A small shard still completes three such windows within the default deadline. */
+  private static final double INITIAL_COST = 2560 * FULL_COST;
 
   /** Reads wait for watermarks, which meet the same queues. */
   private static final long MAX_QUEUE_NANOS = 3 * MILLISECOND;
@@ -62,16 +65,15 @@ final class AttemptWindow {
     isQueued = queueNanos > MAX_QUEUE_NANOS;
     double elapsedNanos = (double) nowNanos - lastUpdateNanos;
     lastUpdateNanos = nowNanos;
-    if (!isUsed()) {
-      double weight = Math.min(1, elapsedNanos / MEMORY_NANOS);
-      limitCost += weight * (INITIAL_COST - limitCost);
-      averageLatencyNanos -= weight * averageLatencyNanos;
-    } else if (isQueued && limitCost > INITIAL_COST) {
+    double weight = isUsed() ? 0 : Math.min(1, elapsedNanos / MEMORY_NANOS);
+    averageLatencyNanos -= weight * averageLatencyNanos;
+    if (isQueued && limitCost > MIN_QUEUED_COST) {
       // An attempt waits in about five such queues, so this removes their share once per latency.
       double share = Math.min(0.5, 5.0 * queueNanos / targetNanos);
-      limitCost =
-          Math.max(
-              INITIAL_COST, limitCost * (1 - share * Math.min(1, 2 * elapsedNanos / targetNanos)));
+      double reducedCost = limitCost * (1 - share * Math.min(1, 2 * elapsedNanos / targetNanos));
+      limitCost = Math.max(MIN_QUEUED_COST, Math.min(reducedCost, 1.5 * inFlightCost));
+    } else {
+      limitCost += weight * (INITIAL_COST - limitCost);
     }
   }
 
@@ -96,7 +98,7 @@ final class AttemptWindow {
   void observeLatency(int cost, long latencyNanos) {
     averageLatencyNanos += LATENCY_WEIGHT * (latencyNanos - averageLatencyNanos);
     if (isUsed()) {
-      double maxGrowth = isQueued && limitCost >= INITIAL_COST ? 0 : 2;
+      double maxGrowth = isQueued && limitCost >= MIN_QUEUED_COST ? 0 : 2;
       changeLimit(
           cost * Math.min(maxGrowth, (double) targetNanos / Math.max(1, latencyNanos) - 1) / 2);
     }
