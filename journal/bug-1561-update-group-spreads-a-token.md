@@ -8,6 +8,9 @@
 
 **Fix.** A group has a token of its own, which starts empty and takes only the answering replica's clocks. Each member's reply has its own token and those clocks. A forwarded group carries the empty token, since no write depends on one. The fix is in the node, so it covers released clients.
 
+**A regression.** The first fix passed the group's token to its members only in their lane. An update with a request id has none, so the reply to a Java client or a forwarding node lacked the update's clock, and the session could then read an older row.
+Seed 2063 showed that as `UPDATE_ORDER`, after 1,000 other seeds had not. Such an update now uses its own token (`tokenOfASingleUpdateCoversItsVersion`).
+
 **Cost.** One token for each update; not measured.
 
 **Test.** `SessionTokenCheckTest.updateGroupKeepsEachSessionsToken`, with the invalid token at each position of the group.

@@ -104,9 +104,12 @@ final class Operation {
     return outcome;
   }
 
-  /** Returns the token that a forwarded attempt carries, and that takes the reply's clocks. */
+  /**
+   * Returns the token that a forwarded attempt carries, and that takes the reply's clocks. Only a
+   * lane adds members to a group, and passes the group's token on to them.
+   */
   SessionToken getToken() {
-    return group == null ? request.settings.token : group.replyToken;
+    return group == null || lane == null ? request.settings.token : group.replyToken;
   }
 
   /**

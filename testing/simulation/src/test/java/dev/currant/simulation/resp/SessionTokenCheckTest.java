@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node does with a token whose clock it has not reached. */
@@ -42,12 +43,30 @@ final class SessionTokenCheckTest {
 
       for (int index = 0; index < replies.size(); index++) {
         RespValue reply = replies.get(index).resultNow();
-        SessionToken token = new SessionToken(ServerCluster.CLUSTER_ID, 3);
-        byte[] text = reply.getElement(2).getText().getBytes(US_ASCII);
-        token.mergeText(text, 0, text.length);
-        assertThat(token.getHighestClock()).isGreaterThan(reply.getElement(1).parseVersion());
-        assertThat(token.getHighestClock() == FUTURE_CLOCK).isEqualTo(index == invalidIndex);
+        long clock = parseHighestClock(reply.getElement(2));
+        assertThat(clock).isGreaterThan(reply.getElement(1).parseVersion());
+        assertThat(clock == FUTURE_CLOCK).isEqualTo(index == invalidIndex);
       }
+    }
+  }
+
+  /** An update with a request id, as from the Java client or a forwarding node, is in no lane. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1, true", "1, false"})
+  void tokenOfASingleUpdateCoversItsVersion(int shardIndex, boolean hasRequestId) {
+    try (ScriptedServers servers = new ScriptedServers(new ServerScenario(new Scenario(1, 3, 2)))) {
+      servers.runUntilMillis(2000);
+      RespConnection connection = servers.connectTo(shardIndex, 0);
+      String option = hasRequestId ? "REQUESTID" : "DEADLINE";
+
+      CompletableFuture<RespValue> update =
+          addTaggedCommand(connection, "CINCRBY", servers.findKey(0), "1", option, "1000");
+      connection.flushCommands();
+      servers.runUntilMillis(3000);
+
+      RespValue reply = update.resultNow();
+      assertThat(parseHighestClock(reply.getElement(2)))
+          .isGreaterThan(reply.getElement(1).parseVersion());
     }
   }
 
@@ -68,6 +87,13 @@ final class SessionTokenCheckTest {
 
       assertThat(read.resultNow().getElement(3).getText()).isEqualTo("quorum");
     }
+  }
+
+  private static long parseHighestClock(RespValue tokenText) {
+    SessionToken token = new SessionToken(ServerCluster.CLUSTER_ID, 3);
+    byte[] text = tokenText.getText().getBytes(US_ASCII);
+    token.mergeText(text, 0, text.length);
+    return token.getHighestClock();
   }
 
   private static String formatToken(int regionCount, long clock) {
