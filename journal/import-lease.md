@@ -21,7 +21,7 @@
 - A stored checkpoint is a lease of 20 s from before its first attempt. `BulkWriter.setLease` ends every request's deadline within it, and so its `BEFORE`. The writer renews a lease that is 5 s old before it sends or repeats a row.
 - A rerun reads the checkpoint, waits 20 s, and then writes it. If that succeeds, the old run's lease and all its attempts have ended. So the wait is no longer than before.
 
-The first version refused to work at feature level 1, which has no updates; `EarlierReleaseEndToEndTest` found that. At that level, a read and a plain write replace the compare-and-set.
+Feature level 1 has no updates. At that level, a read and a plain write replace the compare-and-set, and leave a window between them.
 
 **Cost.** A checkpoint is an update instead of a write, and each run starts with one more. A row's deadline is 15 to 20 s instead of 20. `--restart` now stops a live run, where it was refused before.
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Which runs resume a job, which start a new one, and which stop. */
 class ImportJobTest extends ImportFixture {
@@ -252,6 +253,24 @@ class ImportJobTest extends ImportFixture {
         .hasMessageContaining("2-1-0");
   }
 
+  @Test
+  void resumesFromACheckpointOfRelease030() throws Exception {
+    interruptAtLastRow("a1", "b1");
+    node.setValue("a", "live");
+    JsonMapper mapper = new JsonMapper();
+    List<String> newFields =
+        List.of("formerGenerations", "removalStep", "undecidedRowCount", "startBounds", "writeId");
+    node.jobRows.replaceAll(
+        (key, text) ->
+            key.contains("checkpoint:")
+                ? ((ObjectNode) mapper.readTree(text)).remove(newFields).toString()
+                : text);
+
+    importRows("a1", "b1");
+
+    assertThat(getValues("a", "b")).containsExactly("live", "b1");
+  }
+
   /** Bug 1643. */
   @Test
   void stopsIfAShardWasAddedAndRemovedBetweenTwoChecks() throws Exception {
@@ -345,8 +364,10 @@ class ImportJobTest extends ImportFixture {
   }
 
   /** The first run writes no checkpoint while it waits after UNKNOWN. */
-  @Test
-  void suspendedRunSendsNoRowAfterAnotherHasTakenOver() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendedRunSendsNoRowAfterAnotherHasTakenOver(boolean supportsUpdates) throws Exception {
+    node.supportsUpdates = supportsUpdates;
     allowsReadAhead = false;
     batchRowCount = 2;
     node.outcomes =

@@ -57,6 +57,9 @@ final class MockNode implements AutoCloseable {
   /** False for a node of release 0.3.0. */
   volatile boolean supportsMetadata = true;
 
+  /** False at feature level 1. */
+  volatile boolean supportsUpdates = true;
+
   /** False below feature level 3. */
   volatile boolean storesBlindWriteVersions = true;
 
@@ -216,6 +219,9 @@ final class MockNode implements AutoCloseable {
       } else if (command.contains("WITHMETADATA") && !supportsMetadata) {
         return "-ERR unknown option\r\n";
       }
+    }
+    if (command.contains("IFVERSION") && !supportsUpdates) {
+      return "-ERR atomic updates need feature level 2\r\n";
     }
     return switch (command.getFirst()) {
       case "CMSET" ->
