@@ -23,6 +23,8 @@ The other fields of a group were checked by reading. A negative sequence number 
 - Treating the oversized entry as damage too. A second such command ruins a second voter's log, and two incomplete disks of three are a loss of the quorum.
 - Raising the decoders' limit. The recovered voter would then send the row to peers of 0.3.0, and stop them again.
 
+On real nodes, 0.3.0 was sent the command twice, with a restart between. With the new build, all three voters served again, and the key had its previous value. At an only voter, the key was missing.
+
 ## Cost
 One comparison for each encoded or decoded row.
 

@@ -1,0 +1,38 @@
+# Bug 1549: a read ends a connection's group of updates
+
+A model tester who followed the catalog guide found it. It stays open for large rows and for plain writes.
+
+## Symptom
+On one connection, 20 sales a second of an item that was also read delayed every reply by over 30 s, without an error.
+
+## Cause
+A read must see the connection's earlier updates of its key, and none of the later ones. So it ended its group, and the key got one update per round: five a second.
+
+## Fix
+From feature level 3 on, a read between two writes of a group joins it as `Update.Read`. The sequencer returns the row as it is at that point. Reads behind the last write stay local.
+
+- Each such read is a copy of the row. The sequencer ends the group before a read of over 64 KiB, after 1 MiB of reads, or when its [window](bug-1540-update-replies-exhaust-heap.md) is full. It then sends fewer replies, and the node starts the remaining commands again. A retry gets the same replies from the receipt.
+- If the group did nothing, its reads run as usual. If its outcome is unknown, they get `UNAVAILABLE`, since they could otherwise see later updates.
+- Reads with `DEADLINE`, `FALLBACK`, leases or attributes join no group.
+- `PipelineWindow` judges a grouped read like an update. Before that, a hash of 2 kB at 1,000 sales/s had a p50 of 2.3 s, because the window shrank.
+
+## Rejected, by reasoning
+- **Returning the base once, and replaying the updates at the node.** The copies would then stall the I/O thread instead, and two evaluations would have to agree on the time.
+- **`BUSY` after a long wait behind the key's earlier commands.** The default deadline is promised to start after those, and long pipelines on one key rely on that.
+
+## Figures
+One connection sends `CINCRBY`, `HGETALL` of that item and an unrelated `GET` for 8 s, until after the stock has run out. Round trips are 12, 70 and 62 ms. One run each, in which every read had exactly the expected stock.
+
+| Region | Sales/s | Hash | p50 | Longest |
+|---|---|---|---|---|
+| c | 20 | One short field | 280 ms | 440 ms |
+| c | 1,000 | 300 bytes | 290 ms | 470 ms |
+| a | 1,000 | 300 bytes | 230 ms | 460 ms |
+| c | 1,000 | 2 kB | 300 ms | 500 ms |
+| c | 200 | 10 kB | 290 ms | 450 ms |
+
+## What stays
+A read of a row above 64 KiB, and a `DEL`, still end a group. Plain `SET`s that alternate with reads form none. Such a key gets one write per round, and the connection's backlog is bounded only by its window.
+
+## Tests
+`GroupedReadTest`. Its `knownIssueReadOfALargeRowEndsItsGroup` is an expected failure. The seeds that send updates through the real servers mix reads into their pipelines.
