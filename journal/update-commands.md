@@ -47,7 +47,7 @@ All nodes, the link emulator and the client shared three cores, with round trips
 | The Java client's sale with four node faults and a cut | No stock violation. 96.5% of requests succeeded while a quorum existed, against a limit of 99%. A restart took 12 to 20 s on these cores. |
 | 1,500 updates/s with three pauses and two kills | No error and no `UNKNOWN` in 88,620 updates. In one region whose own node was healthy, the key's read p99 was 33 ms; the cause is not known. |
 
-A pipeline of 2,000 `GETEX` of a 1 MB value lost its connection in one of two runs, because all replies are encoded at once. Holding them back would keep their values in memory without a charge, so the limit on unread replies still applies.
+A pipeline of 2,000 `GETEX` of a 1 MB value lost its connection in one of two runs, because all replies are encoded at once. [Bug 1540](bug-1540-update-replies-exhaust-heap.md) has the fix.
 
 ## Reads
 

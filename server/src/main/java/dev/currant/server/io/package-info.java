@@ -32,6 +32,8 @@
  *   <li>unread replies and incomplete commands, all connections: half of {@code client_memory_mb}.
  *       Past it: the connection that overflows is closed, or its command gets {@code BUSY}; from
  *       half of this limit, connections that hold memory and make no progress for 1 s are closed.
+ *   <li>values that updates have returned and that are not yet encoded: 12 MiB for one connection,
+ *       48 MiB for all. Past it: further such updates wait, and then get {@code BUSY}.
  *   <li>queueing time, with {@code CLOCK}: half the deadline, at least 250 ms. Past it: {@code
  *       BUSY}; past the deadline, {@code DEADLINE} or {@code UNAVAILABLE}.
  * </ul>
