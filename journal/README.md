@@ -80,7 +80,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Due times for reads without a token](due-times.md)
 - [Key reservations](key-reservations.md)
 - [Atomic updates in the core](atomic-updates.md)
-- [Expiry and the row format](expiry.md)
+- [Expiry and the row format](expiry.md), and [expiry without a write for each key](expiry-design.md)
 - [Write admission](write-admission.md)
 - [Pacing ordinary writes](write-pacing.md)
 - [The cost of a write](write-cost.md)

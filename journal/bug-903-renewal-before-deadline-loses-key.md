@@ -1,5 +1,7 @@
 # Bug 903: a renewal shortly before the deadline loses the key
 
+**Fixed** by [a new design](expiry-design.md), except while a shard's time is not the Unix time. The rest of this page describes release 0.3.0.
+
 The sequencer makes a deadline [final](expiry.md) 90 ms plus three of the longest round trips early. An update on that row waits for the deadline, and then finds the key missing.
 That is linearizable, and follows the design. But a lock or cart that is renewed within its TTL can expire.
 
@@ -8,7 +10,7 @@ With one region at round trips of 400 ms, the formula gives 1.3 s. A `PERSIST` w
 
 The script is [renewal_before_deadline_loses_key.py](../testing/reproductions/renewal_before_deadline_loses_key.py).
 
-## Why it stays open
+## Why it stayed open
 
 All by reasoning. A copy may report an expiry alone only if no update can still extend the deadline, and learning that takes a round trip between regions. So either updates stop early, or reads wait at the deadline.
 

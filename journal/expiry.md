@@ -2,6 +2,8 @@
 
 A sale price must end by itself, and Spring's `@Cacheable` needs a TTL. Three copies with three clocks must agree that a key is gone, beside updates that can extend its deadline, and reads of the hottest key must not stall.
 
+Since feature level 3, [a later design](expiry-design.md) replaces the rewrite before each deadline, which remains as its fallback.
+
 ## The row format
 
 Rows gained a result flag, a type, a deadline, a "final" flag and a sequence number; tombstones keep the first and the last.

@@ -1,4 +1,4 @@
-"""Bug 903: PERSIST that reaches the sequencer 150 ms before the deadline returns 0, and the key expires.
+"""Bug 903: PERSIST that reaches the sequencer 150 ms before the deadline returned 0, and the key expired.
 
 --control sends it 1 s before the deadline.
 """

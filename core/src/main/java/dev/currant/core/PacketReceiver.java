@@ -15,6 +15,7 @@ import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.DiscardRecord;
 import dev.currant.core.wire.DiskReport;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.ExpiryBoundRecord;
 import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.HoldReport;
@@ -25,6 +26,7 @@ import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.PurgeStep;
 import dev.currant.core.wire.ReceiptRecord;
+import dev.currant.core.wire.RenewalRecord;
 import dev.currant.core.wire.ReservationConflict;
 import dev.currant.core.wire.ReservationRecord;
 import dev.currant.core.wire.SequencerStatus;
@@ -265,7 +267,10 @@ final class PacketReceiver {
       case PacketSection.StreamReset reset -> receiveReset(peer, reset.streamId());
       case PacketSection.QuorumRequest request ->
           parts.quorumResponder.receiveRequest(peer, request);
-      case PacketSection.QuorumReply reply -> parts.quorumReads.receiveReply(peer, reply, nowNanos);
+      case PacketSection.QuorumReply reply -> {
+        local.expiryBound.raiseBound(reply.expiryBound());
+        parts.quorumReads.receiveReply(peer, reply, nowNanos);
+      }
     }
   }
 
@@ -282,6 +287,9 @@ final class PacketReceiver {
           parts.replicator.receiveConflict(peer, conflict.version());
       case ReservationRecord reservation ->
           parts.replicator.voterRules.receiveReservation(peer, reservation, nowNanos);
+      case RenewalRecord renewal ->
+          local.renewals.addRenewal(renewal.key(), renewal.version(), nowNanos);
+      case ExpiryBoundRecord bound -> local.expiryBound.raiseBound(bound.boundClock());
       case DiscardRecord discard -> parts.replicator.voterRules.receiveDiscard(discard.version());
       case GrantRecord grant -> parts.sequencer.rounds.receiveGrant(peer, grant, nowNanos);
       case ReceiptRecord receipt -> parts.sequencer.receiveReceipt(peer, receipt, nowNanos);
@@ -307,7 +315,8 @@ final class PacketReceiver {
     }
   }
 
-  private static void receiveWatermark(Peer peer, Watermark watermark) {
+  private void receiveWatermark(Peer peer, Watermark watermark) {
+    local.expiryBound.raiseBound(watermark.expiry().boundClock());
     IncomingStream stream = peer.resolveIncoming(watermark.stream().streamId());
     if (stream != null) {
       stream.receiver.receiveWatermark(watermark);

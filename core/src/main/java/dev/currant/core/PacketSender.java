@@ -8,6 +8,7 @@ import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.CongestionNotice;
 import dev.currant.core.wire.DeadlineClockReport;
+import dev.currant.core.wire.ExpiryPromise;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.Section;
@@ -83,6 +84,10 @@ final class PacketSender {
       }
       nextNanos = Math.min(nextNanos, computeDueNanos(peer, nowNanos));
     }
+    if (local.config.replicaCount() == 1) {
+      // The only voter may send no watermark, and its own readers need its promise.
+      parts.promiser.extendPromise(nextNanos + local.config.heartbeatNanos(), nowNanos);
+    }
     return nextNanos;
   }
 
@@ -143,6 +148,7 @@ final class PacketSender {
     HoldPromise promise =
         parts.hold.announcePromise(
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
+    ExpiryPromise expiry = parts.promiser.extendPromise(promise.heldSafeUntilNanos(), nowNanos);
     HoldReport report =
         local.recentInstalls.createReport(
             HoldMargin.computeExcessNanos(local.config, load),
@@ -168,7 +174,8 @@ final class PacketSender {
               peer.getNewestSendNanos(),
               promise,
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos),
-              promisedExtensionNanos[peer.index])
+              promisedExtensionNanos[peer.index],
+              expiry)
           .writeTo(peer.writer);
     }
     if (!precedesVotes) {

@@ -129,6 +129,7 @@ public final class ReplicaNode implements Replica {
 
   private long pollWritesAndUpdates(long nowNanos) {
     parts.replicator.voterRules.pollRules(parts.updates::requestRewrite, nowNanos);
+    local.renewals.removeEndedRenewals(nowNanos);
     long nextNanos = parts.sweeper.sweepDeadlines(nowNanos);
     nextNanos = Math.min(nextNanos, parts.updates.pollUpdates(nowNanos));
     nextNanos = Math.min(nextNanos, parts.sequencer.startBatches(nowNanos));

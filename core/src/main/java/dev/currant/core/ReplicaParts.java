@@ -3,6 +3,7 @@ package dev.currant.core;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.estimator.Estimator;
+import dev.currant.core.expiry.ExpiryPromiser;
 import dev.currant.core.gate.Gate;
 import dev.currant.core.gate.PauseRecovery;
 import dev.currant.core.gate.QuorumReads;
@@ -43,6 +44,7 @@ final class ReplicaParts {
   final EntryTable table;
   final Estimator estimator;
   final HeldKeys heldKeys;
+  final ExpiryPromiser promiser;
   final Gate gate;
   final PauseRecovery pauseRecovery;
   final GroupCommit commit;
@@ -79,9 +81,10 @@ final class ReplicaParts {
     table = new EntryTable(config.replicaCount(), config.writeQuorum());
     estimator = new Estimator(config, moves.shardIndex());
     heldKeys = new HeldKeys(local, peers);
-    gate = new Gate(local, peers, table, estimator, heldKeys);
+    promiser = new ExpiryPromiser(local, peers);
+    gate = new Gate(local, peers, table, estimator, heldKeys, promiser);
     pauseRecovery = new PauseRecovery(local, peers, gate);
-    commit = new GroupCommit(local, peers);
+    commit = new GroupCommit(local, peers, promiser);
     hold = new VoteHold(local, peers);
     VotePublisher publisher = new VotePublisher(local, peers, table, commit, hold, heldKeys);
     replicator =

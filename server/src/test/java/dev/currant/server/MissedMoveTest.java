@@ -467,7 +467,8 @@ final class MissedMoveTest {
             /* lossSequence= */ 0,
             /* hasFinalRows= */ true,
             /* readable= */ true,
-            /* open= */ false);
+            /* open= */ false,
+            /* expiryFloor= */ 0);
     cluster
         .getNode("a1")
         .getSupervisor()

@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
@@ -73,11 +74,10 @@ public interface ReplicaReader {
       BiConsumer<ErrorCode, String> onFailure);
 
   /**
-   * Returns a clock above which no deadline has passed at any copy, or for the session of {@code
-   * options}. A scan must read each row with a lower deadline again, with {@link #readAsync}.
-   * Thread-safe.
+   * Returns whether {@code row} may have expired at any copy, or for the session of {@code
+   * options}. A scan must read such a row again, with {@link #readAsync}. Thread-safe.
    */
-  long getUnexpiredClock(RequestOptions options);
+  boolean mayHaveExpired(Entry row, RequestOptions options);
 
   /** Says what the gate would do with this read, and why. Counts as no read. */
   void explainRead(

@@ -12,6 +12,7 @@ import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
@@ -53,6 +54,13 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   /** Read after {@link #startClock}, and fixed with it, so that a clock step changes no verdict. */
   private long shardLeadMillis;
+
+  // What the last reading of the row has found.
+  private long rowReadNanos;
+  private long promisedClock;
+  private long newestVersion;
+  private long deadlineClock;
+  private boolean isPastDeadline;
 
   private long nextRewriteRequestNanos = Times.DISTANT_PAST;
 
@@ -255,12 +263,15 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   /** Puts the version that this read may return into {@link #result}, and runs {@code onRead}. */
   private void readRow(Runnable onRead) {
+    rowReadNanos = context.shared.local.getNowNanos();
+    promisedClock = context.shared.gate.expiryClock.getPromisedClock();
     context.readRow(
         key,
         result.row,
         deadlineNanos,
         row -> {
           result.row = row;
+          newestVersion = row.version;
           if (selector == null) {
             checkDeadline(onRead);
           } else {
@@ -277,28 +288,35 @@ final class AsyncRead implements RequestCallback<ReadResult> {
    */
   private void checkDeadline(Runnable onRead) {
     Row row = result.row;
+    isPastDeadline = false;
     if (!row.hasDeadline() || options.includesExpiredRows || !check.isSlotServed(row)) {
       onRead.run();
-    } else if (isPastDeadline() && !row.isDeadlineFinal()) {
-      awaitRewrite(onRead);
-    } else if (isPastDeadline() && row.getDeadlineClock(shardLeadMillis) > expiredClock) {
+      return;
+    }
+    boolean isCovered = context.shared.local.expiryBound.coversRow(row, check.slot);
+    deadlineClock = row.getDeadlineClock(isCovered ? 0 : shardLeadMillis);
+    // The client can have seen only such a deadline pass.
+    long clientClock =
+        isCovered || row.isDeadlineFinal() ? context.getClientClock(arrivalNanos, options) : 0;
+    isPastDeadline =
+        deadlineClock <= Math.max(startClock, clientClock)
+            || (isCovered && deadlineClock <= context.getUnixClock(arrivalNanos));
+    if (isPastDeadline && isCovered && row.version == newestVersion) {
+      context.finalizeIfPromised(
+          ByteBuffer.wrap(key), check.slot, row, rowReadNanos, promisedClock);
+    } else if (isCovered && !isPastDeadline) {
+      // So that no near cache computes the row's lifetime from the Unix time.
+      row.markDeadlineFinal();
+    }
+    if (isPastDeadline && !row.isDeadlineFinal()) {
+      awaitFinalRow(isCovered, onRead);
+    } else if (isPastDeadline && deadlineClock > expiredClock) {
       awaitExpiry(this::restartRead);
-    } else if (!isPastDeadline()
-        && row.getDeadlineClock(shardLeadMillis) <= context.getUnexpiredClock(arrivalNanos)) {
+    } else if (!isPastDeadline && deadlineClock <= context.getUnexpiredClock(arrivalNanos)) {
       restartRead();
     } else {
       onRead.run();
     }
-  }
-
-  /**
-   * The session's clock covers each expiry that it has seen, without any timing assumption. Only a
-   * final deadline can have been seen to pass, and a token from another shard may be far ahead.
-   */
-  private boolean isPastDeadline() {
-    long sessionClock = result.row.isDeadlineFinal() ? options.sessionClock : 0;
-    return result.row.getDeadlineClock(shardLeadMillis) <= Math.max(startClock, sessionClock)
-        && !options.includesExpiredRows;
   }
 
   /** Call it if the deadline has come during the read. */
@@ -314,14 +332,13 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     startRead();
   }
 
-  /** An update in progress may still extend the deadline, so only a newer row can decide. */
-  private void awaitRewrite(Runnable onRead) {
-    if (context.shared.local.config.isReadReplica()) {
-      context.executor.execute(
-          () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
-      return;
-    }
-    if (failsFast() && options.isUngated()) {
+  /**
+   * An update in progress may still extend the deadline. For a row that {@code isCovered} by the
+   * expiry bound, the voters' promises or that update's result usually decide soon. Otherwise only
+   * a rewrite can.
+   */
+  private void awaitFinalRow(boolean isCovered, Runnable onRead) {
+    if (failsFast() && options.isUngated() && !context.shared.local.config.isReadReplica()) {
       failLater("the node is cut off, and cannot confirm the key's expiry");
       return;
     }
@@ -329,20 +346,28 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (nextRewriteRequestNanos == Times.DISTANT_PAST) {
       result.refused = true;
       beginWait(WaitReason.EXPIRY);
+      nextRewriteRequestNanos =
+          isCovered && !failsFast() ? nowNanos + REWRITE_REQUEST_INTERVAL_NANOS : nowNanos;
     }
     if (nowNanos >= nextRewriteRequestNanos) {
+      if (context.shared.local.config.isReadReplica()) {
+        context.executor.execute(
+            () -> onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRY_NEEDS_VOTER));
+        return;
+      }
       nextRewriteRequestNanos = nowNanos + REWRITE_REQUEST_INTERVAL_NANOS;
       context.shared.expiryRequester.accept(key);
     }
     minVersion = Math.max(minVersion, result.row.version + 1);
+    long minDelayNanos = isCovered ? EXPIRY_POLL_NANOS : REWRITE_POLL_NANOS;
     long pollNanos =
-        nowNanos + Math.max(REWRITE_POLL_NANOS, (nowNanos - arrivalNanos) / REWRITE_POLL_DIVISOR);
+        nowNanos + Math.max(minDelayNanos, (nowNanos - arrivalNanos) / REWRITE_POLL_DIVISOR);
     context.unsettledReads.addRead(
         () -> pollNanos, timeoutEndNanos, () -> readRow(onRead), this::failExpiryWait);
   }
 
   private void answerOnceExpiryIsCertain() {
-    if (!isPastDeadline()) {
+    if (!isPastDeadline) {
       onSuccess(result);
       return;
     }
@@ -361,7 +386,6 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private long computeExpiryCheckNanos() {
     ExpiryClock clock = context.shared.gate.expiryClock;
-    long deadlineClock = result.row.getDeadlineClock(shardLeadMillis);
     long nowNanos = context.shared.local.getNowNanos();
     return clock.tryConfirmExpiry(deadlineClock, options.quorum, nowNanos)
         ? Times.DISTANT_PAST

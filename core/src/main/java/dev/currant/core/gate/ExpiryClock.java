@@ -1,12 +1,15 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.expiry.ExpiryPromiser;
+import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Watermark;
 import java.util.Arrays;
 
 /**
@@ -20,9 +23,14 @@ import java.util.Arrays;
 final class ExpiryClock {
   private static final long UNKNOWN_OFFSET = Times.DISTANT_PAST;
 
+  /** With the longest round trip, the age from which promises count as having stopped. */
+  private static final long PROMISE_AGE_MARGIN_NANOS = 100 * Times.MILLISECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
+  private final ExpiryPromiser promiser;
   private final long[] lowestOffsets;
+  private final long[] promisedClocks;
 
   /**
    * A voter's shard time can step forward, and another copy may rely on a watermark from before the
@@ -37,7 +45,15 @@ final class ExpiryClock {
   /** A clock that the streams of W voters have reached. It rests on no timing assumption. */
   private volatile long reachedClock;
 
-  ExpiryClock(LocalReplica local, PeerSet peers) {
+  /** The highest clock that enough voters have promised. See {@link dev.currant.core.expiry}. */
+  private volatile long promisedClock;
+
+  /** The same, when no slot was last closed. A handoff passes no later promise on. */
+  private volatile long promisedClockBeforeClose;
+
+  ExpiryClock(LocalReplica local, PeerSet peers, ExpiryPromiser promiser) {
+    this.promiser = promiser;
+    this.promisedClocks = new long[local.config.replicaCount()];
     this.local = local;
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
@@ -77,6 +93,7 @@ final class ExpiryClock {
     }
     highestOffsetNanos = highestOffset;
     reachedClock = peers.getReachedClock();
+    updatePromisedClock(nowNanos);
     Arrays.sort(lowestOffsets, 0, knownCount);
     // With fewer than W voters in reach, the slowest of them decides.
     long quorumOffset =
@@ -85,6 +102,51 @@ final class ExpiryClock {
             : lowestOffsets[Math.max(0, knownCount - local.config.writeQuorum())];
     negatedQuorumOffsets.addSample(-Math.min(quorumOffset, localOffset), nowNanos);
     quorumOffsetNanos = -negatedQuorumOffsets.getMaximum(nowNanos);
+  }
+
+  /**
+   * N-W+1 promises meet every grant. W of them meet every gated read, and outlast the loss of W-1
+   * disks.
+   */
+  private void updatePromisedClock(long nowNanos) {
+    Arrays.fill(promisedClocks, 0);
+    if (local.isVoting()) {
+      promisedClocks[local.config.replicaIndex()] = promiser.getPromisedClock();
+    }
+    int countableMask = peers.getCountableVoterMask();
+    for (Peer peer : peers) {
+      Watermark watermark = peer.getTrustedWatermark();
+      if (watermark != null && (countableMask & (1 << peer.index)) != 0) {
+        promisedClocks[peer.index] = watermark.expiry().promisedClock();
+      }
+    }
+    Arrays.sort(promisedClocks);
+    int writeQuorum = local.config.writeQuorum();
+    long clock = promisedClocks[Math.min(promisedClocks.length - writeQuorum, writeQuorum - 1)];
+    promisedClock = Math.max(promisedClock, clock);
+    long maxAgeNanos = PROMISE_AGE_MARGIN_NANOS + peers.getLongestRoundTripNanos(nowNanos);
+    local.expiryBound.setAdvancing(
+        promisedClock > local.deadlineClock.getUnixNanos(nowNanos) - maxAgeNanos
+            && local.deadlineClock.getShardLeadMillis(nowNanos) == 0);
+    if (!local.slots.hasClosedSlots()) {
+      promisedClockBeforeClose = promisedClock;
+    }
+  }
+
+  /** Read it before a row: a renewal that ended before its voter's stream began is in the rows. */
+  long getPromisedClock() {
+    return promisedClock;
+  }
+
+  /**
+   * Returns the clock through which a deadline in {@code slot} is final, but for a renewal.
+   *
+   * @param clock an earlier result of {@link #getPromisedClock}
+   */
+  long computeFinalClock(int slot, long clock) {
+    SlotView view = local.slots.getView();
+    return view.computeFinalClock(
+        slot, view.isClosed(slot) ? Math.min(clock, promisedClockBeforeClose) : clock);
   }
 
   /** Returns the highest shard time that a voter may have at the local time {@code nanos}. */

@@ -6,6 +6,7 @@ import static dev.currant.core.time.Times.DISTANT_PAST;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.estimator.Forecaster;
+import dev.currant.core.expiry.ExpiryPromiser;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.lease.LeaseSnapshot;
 import dev.currant.core.peer.LocalReplica;
@@ -44,7 +45,12 @@ public final class Gate {
   private volatile GateSnapshot snapshot;
 
   public Gate(
-      LocalReplica local, PeerSet peers, EntryTable table, Estimator estimator, HeldKeys heldKeys) {
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      Estimator estimator,
+      HeldKeys heldKeys,
+      ExpiryPromiser promiser) {
     this.local = local;
     this.peers = peers;
     this.table = table;
@@ -61,7 +67,7 @@ public final class Gate {
     this.dueClockUpdater =
         new DueClockUpdater(local.recentVersions.clock, peers, local.config.replicaCount());
     this.heldKeys = heldKeys;
-    this.expiryClock = new ExpiryClock(local, peers);
+    this.expiryClock = new ExpiryClock(local, peers, promiser);
     this.reachability = new Reachability(local, peers);
     this.snapshot = createSnapshot(local.getNowNanos());
   }

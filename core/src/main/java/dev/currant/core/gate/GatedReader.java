@@ -14,10 +14,12 @@ import dev.currant.core.api.WaitReason;
 import dev.currant.core.due.VersionSelector;
 import dev.currant.core.estimator.ReadSampler;
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
+import java.nio.ByteBuffer;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
@@ -38,6 +40,7 @@ final class GatedReader implements ReplicaReader {
   private final RequestOptions fallbackOptions = new RequestOptions();
 
   private long batchNanos = Times.DISTANT_PAST;
+  private long promisedClock;
   private boolean serving;
   private boolean hasTokenlessReads;
   private GateSnapshot snapshot;
@@ -62,6 +65,7 @@ final class GatedReader implements ReplicaReader {
     batchNanos = Math.max(batchNanos, nowNanos);
     serving = local.getState() == ReplicaState.SERVING;
     snapshot = context.shared.gate.getSnapshot();
+    promisedClock = context.shared.gate.expiryClock.getPromisedClock();
     context.scorer.audit.verifyEstimates(snapshot);
     if (hasTokenlessReads) {
       hasTokenlessReads = false;
@@ -85,15 +89,19 @@ final class GatedReader implements ReplicaReader {
         canAnswer(options)
             && lazy
             && check.mayAnswer()
-            && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
+            && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row);
+    long newestVersion = result.row.version;
+    isRead =
+        isRead
             && (!options.tokenless
                 || trySelectSettledRow(keyBuffer, keyOffset, keyLength, options, result.row))
-            && check.isSlotServed(result.row)
-            && !check.needsVoterForRow(result.row, options);
-    return isRead
-        && (result.row.hasDeadline()
-            ? tryAcceptExpiringRow(options, result)
-            : context.scorer.tryAccept(result, check));
+            && check.isSlotServed(result.row);
+    if (!isRead) {
+      return false;
+    }
+    return (result.row.hasDeadline() && !options.includesExpiredRows)
+        ? tryAcceptExpiringRow(keyBuffer, keyOffset, keyLength, newestVersion, options, result)
+        : tryAcceptRow(options, result);
   }
 
   private boolean canAnswer(RequestOptions options) {
@@ -110,17 +118,42 @@ final class GatedReader implements ReplicaReader {
         : options;
   }
 
-  private boolean tryAcceptExpiringRow(RequestOptions options, ReadResult result) {
-    long deadlineClock = result.row.getDeadlineClock(context.getShardLeadMillis(batchNanos));
-    if (options.includesExpiredRows
-        || deadlineClock > context.getUnexpiredClock(batchNanos, options)) {
-      return context.scorer.tryAccept(result, check);
+  private boolean tryAcceptRow(RequestOptions options, ReadResult result) {
+    return !check.needsVoterForRow(result.row, options) && context.scorer.tryAccept(result, check);
+  }
+
+  private boolean tryAcceptExpiringRow(
+      byte[] keyBuffer,
+      int keyOffset,
+      int keyLength,
+      long newestVersion,
+      RequestOptions options,
+      ReadResult result) {
+    Row row = result.row;
+    boolean isCovered = local.expiryBound.coversRow(row, check.slot);
+    long deadlineClock =
+        row.getDeadlineClock(isCovered ? 0 : context.getShardLeadMillis(batchNanos));
+    if (deadlineClock > context.getUnexpiredClock(batchNanos, options)
+        && (!isCovered || deadlineClock > context.getUnixClock(batchNanos))) {
+      if (isCovered) {
+        // So that no near cache computes the row's lifetime from the Unix time.
+        row.markDeadlineFinal();
+      }
+      return tryAcceptRow(options, result);
+    }
+    if (isCovered && row.version == newestVersion) {
+      context.finalizeIfPromised(
+          ByteBuffer.wrap(keyBuffer, keyOffset, keyLength),
+          check.slot,
+          row,
+          batchNanos,
+          promisedClock);
     }
     boolean isExpired =
-        result.row.isDeadlineFinal()
+        row.isDeadlineFinal()
             && context.shared.gate.expiryClock.tryConfirmExpiry(
                 deadlineClock, options.quorum, batchNanos)
-            && context.scorer.tryAccept(result, check);
+            && tryAcceptRow(options, result);
     if (isExpired) {
       result.markExpired();
     }
@@ -128,8 +161,15 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
-  public long getUnexpiredClock(RequestOptions options) {
-    return context.getUnexpiredClock(local.getNowNanos(), options);
+  public boolean mayHaveExpired(Entry row, RequestOptions options) {
+    if (!row.getAttributes().hasDeadline()) {
+      return false;
+    }
+    long nowNanos = local.getNowNanos();
+    long clock = context.getUnexpiredClock(nowNanos, options);
+    long leadMillis = context.getShardLeadMillis(nowNanos);
+    return row.getAttributes().isExpiredAt(clock, leadMillis)
+        || local.expiryBound.finalizeIfCovered(row).getAttributes().isExpiredAt(clock, leadMillis);
   }
 
   private boolean trySelectSettledRow(

@@ -14,13 +14,14 @@ import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
 import dev.currant.protocol.Slots;
+import java.nio.ByteBuffer;
 
 /**
  * Answers a peer's quorum read with the highest visible or pending version of the key. Owned by the
  * replica thread.
  */
 public final class QuorumResponder {
-  private static final int REPLY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int REPLY_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SECTION_BYTES - REPLY_HEADER_BYTES;
 
   private final LocalReplica local;
@@ -65,14 +66,19 @@ public final class QuorumResponder {
           boolean knowsOwner = request.slotEpoch() >= local.slots.getEpoch(slot);
           // The id means nothing to a later incarnation of the peer.
           if (peers.getPeer(peer.index).equals(peer) && knowsOwner) {
-            record.encodeTo(
-                peer.writer
-                    .beginSection(
-                        Section.QUORUM_REPLY, REPLY_HEADER_BYTES + record.getEncodedBytes())
-                    .putLong(request.id())
-                    .putInt(slotEpoch));
+            record.encodeTo(beginReply(peer, record).putLong(request.id()).putInt(slotEpoch));
           }
         });
+  }
+
+  private ByteBuffer beginReply(Peer peer, EntryRecord record) {
+    long expiryBound = local.expiryBound.getClock();
+    int bodyBytes = REPLY_HEADER_BYTES + record.getEncodedBytes();
+    return expiryBound == 0
+        ? peer.writer.beginSection(Section.QUORUM_REPLY, bodyBytes - Long.BYTES)
+        : peer.writer
+            .beginSection(Section.QUORUM_REPLY_WITH_EXPIRY, bodyBytes)
+            .putLong(expiryBound);
   }
 
   private static EntryRecord describeRow(byte[] key, Row row, long knownVersion) {

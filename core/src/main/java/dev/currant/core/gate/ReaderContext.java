@@ -6,6 +6,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -40,9 +41,39 @@ final class ReaderContext {
     return Math.max(shared.gate.expiryClock.getHighestClock(nanos), shared.local.getSessionClock());
   }
 
-  /** As the other overload, and at least every deadline that the session has seen pass. */
+  /** As the other overload, and at least {@link #getClientClock}. */
   long getUnexpiredClock(long nanos, RequestOptions options) {
-    return Math.max(getUnexpiredClock(nanos), options.sessionClock);
+    return Math.max(getUnexpiredClock(nanos), getClientClock(nanos, options));
+  }
+
+  /**
+   * Returns a clock that the client may have seen pass: that of its session, or the shard's time
+   * after a stop of the local clock that its {@code CLOCK} has shown. Either can be far too high.
+   */
+  long getClientClock(long nanos, RequestOptions options) {
+    return Math.max(
+        options.sessionClock, shared.gate.expiryClock.getHighestClock(nanos + options.lostNanos));
+  }
+
+  /**
+   * Returns the Unix time as a clock. A covered row expires in the shard's time. If that lags, a
+   * read waits for it rather than return the value after the deadline.
+   */
+  long getUnixClock(long nanos) {
+    return shared.local.deadlineClock.getUnixNanos(nanos);
+  }
+
+  /**
+   * Makes the deadline of {@code row} final if no update can extend it. The expiry bound must cover
+   * the row, which must be the key's newest, and read after {@code readNanos} and {@code
+   * promisedClock}.
+   */
+  void finalizeIfPromised(ByteBuffer key, int slot, Row row, long readNanos, long promisedClock) {
+    long finalClock = shared.gate.expiryClock.computeFinalClock(slot, promisedClock);
+    if (row.getDeadlineClock(/* shardLeadMillis= */ 0) <= finalClock
+        && !shared.local.renewals.mayRenewRow(key, row.version, readNanos)) {
+      row.markDeadlineFinal();
+    }
   }
 
   long getShardLeadMillis(long nanos) {

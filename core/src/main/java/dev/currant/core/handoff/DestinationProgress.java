@@ -39,6 +39,13 @@ final class DestinationProgress {
     writeQuorum = status.writeQuorum();
   }
 
+  long getExpiryFloor() {
+    return reportsByMember.values().stream()
+        .mapToLong(report -> report.status.expiryFloor())
+        .max()
+        .orElse(0);
+  }
+
   boolean isReadable() {
     return readable;
   }

@@ -9,6 +9,7 @@ import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.ControlEntries;
+import dev.currant.core.time.HybridClock;
 import org.jspecify.annotations.Nullable;
 
 /** Reports a destination member's copy, and takes the steps of a destination voter. */
@@ -75,8 +76,20 @@ final class DestinationRole implements MoveRole {
             copy.getLossSequence(),
             copy.hasFinalRows() || committedState != null || view.known.getEpoch() >= move.epoch(),
             view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),
-            move.equals(local.slots.findCompletedMove()));
+            move.equals(local.slots.findCompletedMove()),
+            computeExpiryFloor(nowNanos));
     sender.sendIfDue(move.sourceShard(), status, status, nowNanos);
+  }
+
+  /**
+   * While the shard's time leads, the bound stands still and may be ahead of the Unix time. A voter
+   * that restarts can still raise it to its logged limit.
+   */
+  private long computeExpiryFloor(long nowNanos) {
+    long bound = local.expiryBound.getClock();
+    return bound == 0 || local.deadlineClock.getShardLeadMillis(nowNanos) <= 0
+        ? 0
+        : (bound / HybridClock.RESERVATION_NANOS + 3) * HybridClock.RESERVATION_NANOS;
   }
 
   boolean hasSourceReleased() {

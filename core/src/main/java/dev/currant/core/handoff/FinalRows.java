@@ -30,6 +30,7 @@ final class FinalRows {
   private long rewrittenVersion;
   private boolean quorumClosed;
   private boolean complete;
+  private long expiryBound;
 
   FinalRows(LocalReplica local, PeerSet peers, ControlEntries entries) {
     this.local = local;
@@ -42,6 +43,14 @@ final class FinalRows {
    */
   boolean isBlocked(long nowNanos) {
     return quorumClosed && !complete && nowNanos >= rewriteNanos;
+  }
+
+  /**
+   * Returns a bound of the deadlines that any member has treated as final in the closed slots. Such
+   * a member relies on promises from before the closing votes, which each carried a bound.
+   */
+  long getExpiryBound() {
+    return complete ? expiryBound : local.expiryBound.getClock();
   }
 
   void checkRows(MoveState state, long nowNanos) {
@@ -67,6 +76,7 @@ final class FinalRows {
         && local.purgeBound.getState().boundCommitted()
         && !entries.hasPendingRows(state.move().slots())) {
       complete = true;
+      expiryBound = local.expiryBound.getClock();
       entries.awaitLoggedRows(() -> local.slots.recordFinalRows(state));
     }
   }

@@ -1,6 +1,7 @@
 package dev.currant.core.handoff;
 
 import dev.currant.core.move.ControlValue;
+import dev.currant.core.move.ExpiryHistory;
 import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveState;
@@ -169,14 +170,17 @@ final class SourceRole implements MoveRole {
       }
       // A destination whose time leads would report these rows as expired while this shard has
       // them.
-      if (!local.finalDeadlines.arePassedAt(
-          move.slots(), nowNanos + local.clock.getShardOffsetNanos())) {
+      long shardTime = nowNanos + local.clock.getShardOffsetNanos();
+      if (!local.finalDeadlines.arePassedAt(move.slots(), shardTime)
+          || shardTime < finalRows.getExpiryBound()) {
         return null;
       }
       PurgeState purgeState = local.purgeBound.getState();
       MoveState withPurges =
           state
               .replaceLossSequence(lossSequence)
+              .replaceHandoffExpiry(
+                  new ExpiryHistory(finalRows.getExpiryBound(), destination.getExpiryFloor()))
               .addPurges(
                   new PurgeHistory(
                       local.purgeBound.getCommittedBound(),

@@ -57,7 +57,8 @@ public final class CompletedMoves {
                 .computeReadOwnership()
                 .combineWith(
                     ownership, (last, next) -> isMissed(last, next) ? applyMove(last, next) : last),
-            0);
+            0,
+            ExpiryHistory.NONE);
     return applied.isAfter(state) ? applied : null;
   }
 
@@ -69,7 +70,8 @@ public final class CompletedMoves {
             CopyMark.encodeRetainingAttempt(last.epoch()),
             last.handoffClock(),
             last.purges(),
-            completed.lossSequence())
+            completed.lossSequence(),
+            last.expiry())
         : completed.addPurges(last.purges());
   }
 

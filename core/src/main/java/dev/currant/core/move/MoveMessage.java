@@ -27,6 +27,7 @@ public sealed interface MoveMessage {
    * @param hasFinalRows whether it has received those of any attempt, or knows of a commit
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
    * @param open whether {@link MovePhase#OPEN} is committed
+   * @param expiryFloor see {@link ExpiryHistory#floor}
    */
   record DestinationStatus(
       int epoch,
@@ -37,7 +38,8 @@ public sealed interface MoveMessage {
       int lossSequence,
       boolean hasFinalRows,
       boolean readable,
-      boolean open)
+      boolean open,
+      long expiryFloor)
       implements MoveMessage {
     public boolean isCompleteFor(int attempt, int sourceLossSequence) {
       return completeAttempt == attempt && lossSequence == sourceLossSequence;
@@ -66,6 +68,9 @@ public sealed interface MoveMessage {
         output.writeBoolean(status.hasFinalRows());
         output.writeBoolean(status.readable());
         output.writeBoolean(status.open());
+        if (status.expiryFloor() != 0) {
+          output.writeLong(status.expiryFloor());
+        }
       }
     }
   }
@@ -85,6 +90,7 @@ public sealed interface MoveMessage {
         input.getInt(),
         input.get() != 0,
         input.get() != 0,
-        input.get() != 0);
+        input.get() != 0,
+        input.hasRemaining() ? input.getLong() : 0);
   }
 }

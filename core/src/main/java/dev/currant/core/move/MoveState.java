@@ -18,6 +18,8 @@ import java.util.List;
  * @param fenceClock by this clock, every earlier owner of this shard's slots had committed its
  *     release, or its last write while it still answers
  * @param lossSequence from a proposal on, the source's at the time at which the rows became final
+ * @param handoffExpiry from a proposal to the release, the source's expiry bound at that time, and
+ *     the destination's floor
  */
 public record MoveState(
     SlotMove move,
@@ -27,7 +29,8 @@ public record MoveState(
     long handoffClock,
     long fenceClock,
     SlotRangeMap<SlotOwnership> ownership,
-    int lossSequence)
+    int lossSequence,
+    ExpiryHistory handoffExpiry)
     implements ControlValue {
   private static final List<MovePhase> PHASES = List.of(MovePhase.values());
   private static final Comparator<MoveState> ORDER =
@@ -44,7 +47,8 @@ public record MoveState(
     SlotRangeMap<SlotOwnership> ownership =
         SlotRangeMap.createUniform(new SlotOwnership(false, 0, 0, 0, PurgeHistory.NONE, 0))
             .updateSlots(ownedSlots, _ -> new SlotOwnership(true, 0, 0, 0, PurgeHistory.NONE, 0));
-    return new MoveState(SlotMove.NONE, 0, MovePhase.OPEN, 0, 0, 0, ownership, 0);
+    return new MoveState(
+        SlotMove.NONE, 0, MovePhase.OPEN, 0, 0, 0, ownership, 0, ExpiryHistory.NONE);
   }
 
   public int getEpoch() {
@@ -89,12 +93,30 @@ public record MoveState(
   }
 
   public MoveState beginAttempt(SlotMove nextMove, int nextAttempt) {
-    return new MoveState(nextMove, nextAttempt, MovePhase.COPYING, 0, 0, fenceClock, ownership, 0);
+    return new MoveState(
+        nextMove,
+        nextAttempt,
+        MovePhase.COPYING,
+        0,
+        0,
+        fenceClock,
+        ownership,
+        0,
+        ExpiryHistory.NONE);
   }
 
   /** Begins the first attempt. The loss with {@code lossSequence} lost no commit of the move. */
   public MoveState beginMove(SlotMove nextMove, int lossSequence) {
-    return new MoveState(nextMove, 1, MovePhase.COPYING, 0, lossSequence, fenceClock, ownership, 0);
+    return new MoveState(
+        nextMove,
+        1,
+        MovePhase.COPYING,
+        0,
+        lossSequence,
+        fenceClock,
+        ownership,
+        0,
+        ExpiryHistory.NONE);
   }
 
   public boolean hasBegunAfterLoss(int epoch, int lossSequence) {
@@ -105,7 +127,15 @@ public record MoveState(
 
   public MoveState enterPhase(MovePhase nextPhase) {
     return new MoveState(
-        move, attempt, nextPhase, 0, handoffClock, fenceClock, ownership, lossSequence);
+        move,
+        attempt,
+        nextPhase,
+        0,
+        handoffClock,
+        fenceClock,
+        ownership,
+        lossSequence,
+        handoffExpiry);
   }
 
   /** A {@code proposedClock} of 0 proposes to reopen the slots. */
@@ -118,7 +148,8 @@ public record MoveState(
         proposedClock,
         fenceClock,
         ownership,
-        lossSequence);
+        lossSequence,
+        handoffExpiry);
   }
 
   /** Returns this state with the source's own purges among those that the slots take along. */
@@ -126,12 +157,25 @@ public record MoveState(
     SlotRangeMap<SlotOwnership> raised =
         ownership.updateSlots(move.slots(), last -> last.addPurges(purges));
     return new MoveState(
-        move, attempt, phase, ballot, handoffClock, fenceClock, raised, lossSequence);
+        move,
+        attempt,
+        phase,
+        ballot,
+        handoffClock,
+        fenceClock,
+        raised,
+        lossSequence,
+        handoffExpiry);
   }
 
   public MoveState replaceLossSequence(int sequence) {
     return new MoveState(
-        move, attempt, phase, ballot, handoffClock, fenceClock, ownership, sequence);
+        move, attempt, phase, ballot, handoffClock, fenceClock, ownership, sequence, handoffExpiry);
+  }
+
+  public MoveState replaceHandoffExpiry(ExpiryHistory expiry) {
+    return new MoveState(
+        move, attempt, phase, ballot, handoffClock, fenceClock, ownership, lossSequence, expiry);
   }
 
   /** Returns the state that follows once this proposal is chosen. */
@@ -155,14 +199,14 @@ public record MoveState(
 
   /** Returns the destination's state after the source's {@code committed} one. */
   public MoveState acceptSlots(MoveState committed) {
-    SlotRangeMap<PurgeHistory> sourcePurges =
-        committed
-            .releaseSlots()
-            .ownership
-            .combineWith(
-                ownership,
-                (source, _) ->
-                    source.epoch() == committed.getEpoch() ? source.purges() : PurgeHistory.NONE);
+    SlotRangeMap<SlotOwnership> accepted =
+        ownership.combineWith(
+            committed.releaseSlots().ownership,
+            (own, source) ->
+                source.epoch() == committed.getEpoch()
+                    ? own.addPurges(source.purges())
+                        .replaceExpiry(source.expiry().applyHandoff(committed.handoffExpiry))
+                    : own);
     return new MoveState(
         committed.move,
         committed.attempt,
@@ -170,8 +214,9 @@ public record MoveState(
         0,
         committed.handoffClock,
         Math.max(fenceClock, committed.handoffClock),
-        ownership.combineWith(sourcePurges, SlotOwnership::addPurges),
-        committed.lossSequence);
+        accepted,
+        committed.lossSequence,
+        ExpiryHistory.NONE);
   }
 
   public MoveState openSlots(long releaseClock) {
@@ -185,9 +230,23 @@ public record MoveState(
             move.slots(),
             last ->
                 new SlotOwnership(
-                    owned, getEpoch(), attempt, handoffClock, last.purges(), lossSequence));
+                    owned,
+                    getEpoch(),
+                    attempt,
+                    handoffClock,
+                    last.purges(),
+                    lossSequence,
+                    last.expiry()));
     return new MoveState(
-        move, attempt, nextPhase, 0, handoffClock, nextFenceClock, changed, lossSequence);
+        move,
+        attempt,
+        nextPhase,
+        0,
+        handoffClock,
+        nextFenceClock,
+        changed,
+        lossSequence,
+        handoffExpiry);
   }
 
   /** As {@link #ownership}, with the slots that are readable but not yet open counted as owned. */
@@ -195,7 +254,10 @@ public record MoveState(
     return phase == MovePhase.READABLE ? openSlots(0).ownership : ownership;
   }
 
-  /** Must be last in {@code output}. Without a loss, this is the format of earlier releases. */
+  /**
+   * Must be last in {@code output}. Without a loss or an expiry bound, this is the format of
+   * earlier releases.
+   */
   void encodeTo(DataOutput output) throws IOException {
     move.encodeTo(output);
     output.writeInt(attempt);
@@ -204,9 +266,22 @@ public record MoveState(
     output.writeLong(handoffClock);
     output.writeLong(fenceClock);
     ownership.encodeTo(output, SlotOwnership::encodeTo);
-    if (lossSequence != 0 || !ownership.selectSlots(owner -> owner.lossSequence() != 0).isEmpty()) {
+    boolean hasExpiry =
+        !handoffExpiry.equals(ExpiryHistory.NONE)
+            || !ownership
+                .selectSlots(owner -> !owner.expiry().equals(ExpiryHistory.NONE))
+                .isEmpty();
+    if (hasExpiry
+        || lossSequence != 0
+        || !ownership.selectSlots(owner -> owner.lossSequence() != 0).isEmpty()) {
       output.writeInt(lossSequence);
-      ownership.encodeTrailingField(output, SlotOwnership::lossSequence);
+      ownership.encodeTrailingField(output, SlotOwnership::lossSequence, /* isLast= */ !hasExpiry);
+    }
+    if (hasExpiry) {
+      handoffExpiry.encodeTo(output);
+      ownership
+          .combineWith(ownership, (owner, _) -> owner.expiry())
+          .encodeTo(output, ExpiryHistory::encodeTo);
     }
   }
 
@@ -220,6 +295,15 @@ public record MoveState(
     SlotRangeMap<SlotOwnership> ownership =
         SlotRangeMap.decodeFrom(input, SlotOwnership::decodeFrom);
     int lossSequence = input.hasRemaining() ? input.getInt() : 0;
+    ownership = ownership.decodeTrailingField(input, SlotOwnership::replaceLossSequence);
+    ExpiryHistory handoffExpiry = ExpiryHistory.NONE;
+    if (input.hasRemaining()) {
+      handoffExpiry = ExpiryHistory.decodeFrom(input);
+      ownership =
+          ownership.combineWith(
+              SlotRangeMap.decodeFrom(input, ExpiryHistory::decodeFrom),
+              SlotOwnership::replaceExpiry);
+    }
     return new MoveState(
         move,
         attempt,
@@ -227,7 +311,8 @@ public record MoveState(
         ballot,
         handoffClock,
         fenceClock,
-        ownership.decodeTrailingField(input, SlotOwnership::replaceLossSequence),
-        lossSequence);
+        ownership,
+        lossSequence,
+        handoffExpiry);
   }
 }

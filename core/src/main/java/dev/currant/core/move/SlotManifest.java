@@ -193,7 +193,7 @@ public final class SlotManifest {
       output.writeInt(value.length);
       output.write(value);
     }
-    marks.encodeTrailingField(output, CopyMark::lossSequence);
+    marks.encodeTrailingField(output, CopyMark::lossSequence, /* isLast= */ true);
   }
 
   public static SlotManifest decodeFrom(ByteBuffer input) {

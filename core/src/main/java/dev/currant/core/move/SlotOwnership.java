@@ -19,14 +19,30 @@ record SlotOwnership(
     int attempt,
     long handoffClock,
     PurgeHistory purges,
-    int lossSequence) {
+    int lossSequence,
+    ExpiryHistory expiry) {
+
+  SlotOwnership(
+      boolean owned,
+      int epoch,
+      int attempt,
+      long handoffClock,
+      PurgeHistory purges,
+      int lossSequence) {
+    this(owned, epoch, attempt, handoffClock, purges, lossSequence, ExpiryHistory.NONE);
+  }
+
+  SlotOwnership replaceExpiry(ExpiryHistory history) {
+    return new SlotOwnership(owned, epoch, attempt, handoffClock, purges, lossSequence, history);
+  }
+
   SlotOwnership addPurges(PurgeHistory other) {
     return new SlotOwnership(
-        owned, epoch, attempt, handoffClock, purges.mergeHistory(other), lossSequence);
+        owned, epoch, attempt, handoffClock, purges.mergeHistory(other), lossSequence, expiry);
   }
 
   SlotOwnership replaceLossSequence(int sequence) {
-    return new SlotOwnership(owned, epoch, attempt, handoffClock, purges, sequence);
+    return new SlotOwnership(owned, epoch, attempt, handoffClock, purges, sequence, expiry);
   }
 
   void encodeTo(DataOutput output) throws IOException {

@@ -75,9 +75,12 @@ final class SlotRangeMap<T> {
     return buildMap(_ -> valueDecoder.apply(input), _ -> input.getChar());
   }
 
-  /** Appends one more field of each value. It is omitted if it is 0 in every slot. */
-  void encodeTrailingField(DataOutput output, ToIntFunction<T> getter) throws IOException {
-    if (values.stream().anyMatch(value -> getter.applyAsInt(value) != 0)) {
+  /**
+   * Appends one more field of each value. If it {@code isLast}, zeros in every slot are omitted.
+   */
+  void encodeTrailingField(DataOutput output, ToIntFunction<T> getter, boolean isLast)
+      throws IOException {
+    if (!isLast || values.stream().anyMatch(value -> getter.applyAsInt(value) != 0)) {
       combineWith(this, (value, _) -> getter.applyAsInt(value))
           .encodeTo(output, (field, target) -> target.writeInt(field));
     }

@@ -85,6 +85,21 @@ public final class SlotView {
     return Math.max(ownership.purges().bound(), ownership.owned() ? shardBound : 0);
   }
 
+  /** Returns the expiry bound of {@code slot}, in a shard whose own is {@code shardBound}. */
+  public long computeExpiryBound(int slot, long shardBound) {
+    return known.ownership().getValue(slot).expiry().computeBound(shardBound);
+  }
+
+  /**
+   * Returns the clock through which the deadlines of {@code slot} are final, if W voters have
+   * promised {@code promisedClock}. Until the slot is open, its source may still return a row.
+   */
+  public long computeFinalClock(int slot, long promisedClock) {
+    SlotOwnership ownership = readOwnership.getValue(slot);
+    boolean isOpen = ownership.epoch() == committed.ownership().getValue(slot).epoch();
+    return ownership.expiry().computeBound(isOpen ? promisedClock : 0);
+  }
+
   /** Returns whether a pending opening would change the version of a key without a value. */
   public boolean awaitsOpening(int slot, long version, long shardBound) {
     SlotOwnership ownership = known.ownership().getValue(slot);

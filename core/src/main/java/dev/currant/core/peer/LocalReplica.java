@@ -4,6 +4,8 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.due.RecentInstalls;
 import dev.currant.core.due.RecentVersions;
+import dev.currant.core.expiry.AnnouncedRenewals;
+import dev.currant.core.expiry.ExpiryBound;
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.FinalDeadlines;
 import dev.currant.core.move.LocalSlots;
@@ -38,6 +40,8 @@ public final class LocalReplica {
   public final RecentInstalls recentInstalls;
   public final RecentVersions recentVersions;
   public final CommitClocks commitClocks;
+  public final ExpiryBound expiryBound;
+  public final AnnouncedRenewals renewals;
   public final FinalDeadlines finalDeadlines = new FinalDeadlines();
 
   /** Whether the disk had every row that an earlier incarnation can have returned. */
@@ -91,6 +95,8 @@ public final class LocalReplica {
     moves.copies().addImportListener(recentInstalls);
     this.recentVersions = new RecentVersions(config, environment.rowStore(), recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
+    this.expiryBound = new ExpiryBound(slots, leases);
+    this.renewals = new AnnouncedRenewals(this);
     this.commitClocks = new CommitClocks(this, recovered.isolationClock());
     this.startedIsolated = recovered.isolationClock() != 0;
     moves.copies().addImportListener(commitClocks);

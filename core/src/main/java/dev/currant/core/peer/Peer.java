@@ -12,6 +12,7 @@ import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.DeadlineClockReport;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.ExpiryBoundRecord;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.PacketHeader;
@@ -313,6 +314,14 @@ public final class Peer {
     return sender == null
         ? 0
         : (long) (sender.getUnsentBytes() / pacer.getBytesPerSecond() * Times.SECOND);
+  }
+
+  /** Makes the peer know the local expiry bound before it applies the next record. */
+  public void appendExpiryBound() {
+    long boundClock = local.expiryBound.getClock();
+    if (boundClock != 0) {
+      appendRecord(new ExpiryBoundRecord(boundClock));
+    }
   }
 
   /** Appends to the open stream. A batch whose rows the peer holds is only named. */

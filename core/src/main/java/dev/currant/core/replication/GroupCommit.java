@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.expiry.ExpiryPromiser;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
@@ -47,6 +48,7 @@ public final class GroupCommit {
   private record Flush(InFlightEntry inFlight, boolean votes, boolean committed) {}
 
   final ReservationTable reservations = new ReservationTable();
+  final ExpiryPromiser promiser;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -76,7 +78,8 @@ public final class GroupCommit {
   private long flushCount;
   private volatile long slowUntilNanos = Times.DISTANT_PAST;
 
-  public GroupCommit(LocalReplica local, PeerSet peers) {
+  public GroupCommit(LocalReplica local, PeerSet peers, ExpiryPromiser promiser) {
+    this.promiser = promiser;
     this.local = local;
     this.peers = peers;
   }
@@ -246,7 +249,10 @@ public final class GroupCommit {
       }
       flushes.add(flush);
     }
-    long oldestReservationClock = reservations.logReservations(pendingRows, clock);
+    long oldestReservationClock =
+        Math.min(
+            reservations.logReservations(pendingRows, clock),
+            promiser.logLimit(pendingRows, clock));
     inFlightBatchListeners.addAll(queuedBatchListeners);
     queuedBatchListeners.clear();
     inFlightBatchListeners.add(nextBatchClock::complete);
@@ -349,6 +355,7 @@ public final class GroupCommit {
       }
     }
     local.purgeBound.recordDurableBatch(batch);
+    promiser.recordDurableBatch();
     flushCount++;
     durableClock = inFlightClock;
     inFlightBatchListeners.forEach(batchListener -> batchListener.accept(durableClock));

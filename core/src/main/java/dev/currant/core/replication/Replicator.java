@@ -85,7 +85,9 @@ public final class Replicator {
 
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (entry.isReservation()) {
+      if (entry.isExpiryLimit()) {
+        local.expiryBound.raiseBound(entry.getVersion());
+      } else if (entry.isReservation()) {
         commit.reservations.restoreReservation(
             entry.getKey(), entry.getVersion(), local.getNowNanos());
       } else if (table.findEntry(entry.getVersion()) == null

@@ -13,6 +13,9 @@ final class Reservation {
    */
   final long sequence;
 
+  /** Whether the result may extend a deadline. */
+  final boolean mayRenew;
+
   final long arrivalNanos;
 
   /** The clock of the log batch that holds the reservation, or 0. */
@@ -26,7 +29,8 @@ final class Reservation {
   /** When a plain row above the reservation was first found. */
   long coveredNanos = Times.DISTANT_FUTURE;
 
-  Reservation(byte[] key, long version, long sequence, long arrivalNanos) {
+  Reservation(byte[] key, long version, long sequence, boolean mayRenew, long arrivalNanos) {
+    this.mayRenew = mayRenew;
     this.key = key;
     this.version = version;
     this.sequence = sequence;

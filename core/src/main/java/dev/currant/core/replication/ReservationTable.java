@@ -49,13 +49,13 @@ final class ReservationTable {
   }
 
   /** Adds a reservation for the next log batch, unless the key has had a higher one. */
-  boolean tryAddReservation(byte[] key, long version, long nowNanos) {
+  boolean tryAddReservation(byte[] key, long version, boolean mayRenew, long nowNanos) {
     ReservedKey reserved = keys.get(ByteBuffer.wrap(key));
     if (reserved != null
         && version <= Math.max(reserved.highestReservedVersion, reserved.endingVersion)) {
       return false;
     }
-    addReservation(new Reservation(key, version, ++sequence, nowNanos));
+    addReservation(new Reservation(key, version, ++sequence, mayRenew, nowNanos));
     return true;
   }
 
@@ -63,7 +63,8 @@ final class ReservationTable {
   void restoreReservation(byte[] key, long version, long nowNanos) {
     ReservedKey reserved = keys.get(ByteBuffer.wrap(key));
     if (reserved == null || version > reserved.highestReservedVersion) {
-      addReservation(new Reservation(key, version, /* sequence= */ 0, nowNanos));
+      addReservation(
+          new Reservation(key, version, /* sequence= */ 0, /* mayRenew= */ true, nowNanos));
     }
   }
 
@@ -167,6 +168,11 @@ final class ReservationTable {
   /** Returns the held reservations, in order of arrival. */
   Stream<Reservation> streamReservations() {
     return reservations.stream().filter(reservation -> !reservation.ended);
+  }
+
+  /** Returns the held reservations that may extend a deadline. */
+  Stream<Reservation> streamRenewals() {
+    return streamReservations().filter(reservation -> reservation.mayRenew);
   }
 
   /**

@@ -5,8 +5,9 @@ import dev.currant.protocol.Versions;
 
 /**
  * Divides each period of the version clock into a zone for writes and a zone for the results of
- * updates. The version that follows a result's is thus never a write's, and can {@linkplain
- * Versions#computeExpiredVersion denote the result's expiry}. See
+ * updates. The version that follows a result's is thus never a write's. Voters with even and odd
+ * indexes also take turns by period, so the version that follows a write's is never another's. It
+ * can {@linkplain Versions#computeExpiredVersion denote the row's expiry}. See
  * journal/bug-1090-expired-version-equals-a-write.md.
  */
 final class StampZones {
@@ -19,8 +20,22 @@ final class StampZones {
 
   private StampZones() {}
 
-  /** Returns the lowest stamp from {@code minStamp} at which {@code content} is in its zone. */
-  static long alignStamp(long minStamp, WriteRequest.Content content) {
+  /**
+   * Returns the lowest stamp from {@code minStamp} at which {@code content} is in its zone, in a
+   * period of the voter with {@code replicaIndex}.
+   */
+  static long alignStamp(long minStamp, WriteRequest.Content content, int replicaIndex) {
+    long stamp = alignToZone(minStamp, content);
+    // Of consecutive stamps for updates, only the last is stored.
+    long spanNanos =
+        content instanceof WriteRequest.Stamps stamps ? TICK_NANOS * (stamps.count() - 1) : 0;
+    long periodIndex = (stamp + spanNanos) / PERIOD_NANOS;
+    return (periodIndex + replicaIndex) % 2 == 0
+        ? stamp
+        : alignToZone((periodIndex + 1) * PERIOD_NANOS - spanNanos, content);
+  }
+
+  private static long alignToZone(long minStamp, WriteRequest.Content content) {
     long offsetNanos = minStamp % PERIOD_NANOS;
     return switch (content) {
       case WriteRequest.SingleRow _ -> alignWrite(minStamp, offsetNanos);

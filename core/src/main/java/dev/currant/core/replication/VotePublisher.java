@@ -9,10 +9,13 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.ExpiryBoundRecord;
+import dev.currant.core.wire.RenewalRecord;
 import dev.currant.core.wire.ReservationConflict;
 import dev.currant.core.wire.ReservationRecord;
 import dev.currant.core.wire.StreamRecord;
@@ -85,6 +88,9 @@ public final class VotePublisher {
     table.includeDueTime(inFlight);
     EntryRecord record =
         createVoteRecord(inFlight, inFlight.maturityNanos, inFlight.firmNanos, nowNanos);
+    if (inFlight.getPayload().isControl()) {
+      peers.forEach(Peer::appendExpiryBound);
+    }
     for (Peer peer : peers.getAllPeers()) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
       // A peer without a vote sends no record of the entry, and may hear no other voter.
@@ -211,7 +217,17 @@ public final class VotePublisher {
               reservation ->
                   head.add(
                       new ReservationRecord(
-                          reservation.key, reservation.version, /* isCopy= */ true)));
+                          reservation.key,
+                          reservation.version,
+                          /* isCopy= */ true,
+                          reservation.mayRenew)));
+    }
+    if (local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      head.add(new ExpiryBoundRecord(local.expiryBound.getClock()));
+      commit
+          .reservations
+          .streamRenewals()
+          .forEach(held -> head.add(new RenewalRecord(held.key, held.version)));
     }
     head.addAll(table.describeConflicts(peer.index));
     head.addAll(table.describeRecentVotes(localIndex, peer.index));

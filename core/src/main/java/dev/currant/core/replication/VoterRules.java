@@ -6,6 +6,7 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RowLookup;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
@@ -53,6 +54,7 @@ public final class VoterRules {
 
   private long nextReviewNanos = Times.DISTANT_PAST;
   private boolean reviewRequested;
+  private boolean announcesRenewals;
 
   VoterRules(
       LocalReplica local,
@@ -73,9 +75,13 @@ public final class VoterRules {
    * Reserves {@code key}, and runs {@code onGranted} once that is durable. Returns false if it is
    * refused.
    */
-  public boolean tryGrantReservation(byte[] key, long version, Runnable onGranted, long nowNanos) {
-    if (!local.isVoting() || !reservations.tryAddReservation(key, version, nowNanos)) {
+  public boolean tryGrantReservation(
+      byte[] key, long version, boolean mayRenew, Runnable onGranted, long nowNanos) {
+    if (!local.isVoting() || !reservations.tryAddReservation(key, version, mayRenew, nowNanos)) {
       return false;
+    }
+    if (mayRenew && announcesRenewals) {
+      commit.promiser.announceRenewal(key, version, nowNanos);
     }
     commit.awaitNextBatch(_ -> onGranted.run());
     return true;
@@ -88,9 +94,14 @@ public final class VoterRules {
         reservations.restoreReservation(record.key(), version, nowNanos);
       }
     } else if (!tryGrantReservation(
-        record.key(), version, () -> peer.appendRecord(new GrantRecord(version, true)), nowNanos)) {
+        record.key(), version, record.mayRenew(), () -> sendGrant(peer, version), nowNanos)) {
       peer.appendRecord(new GrantRecord(version, false));
     }
+  }
+
+  private void sendGrant(Peer sequencer, long version) {
+    sequencer.appendExpiryBound();
+    sequencer.appendRecord(new GrantRecord(version, true));
   }
 
   /** Handles a {@code DiscardRecord}, on a read replica too. */
@@ -141,6 +152,15 @@ public final class VoterRules {
 
   /** Reviews the undecided entries. {@code rewriter} gets the keys of abandoned reservations. */
   public void pollRules(Consumer<byte[]> rewriter, long nowNanos) {
+    if (!announcesRenewals
+        && local.isVoting()
+        && local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      // The first promise follows one hold later.
+      announcesRenewals = true;
+      reservations
+          .streamRenewals()
+          .forEach(held -> commit.promiser.announceRenewal(held.key, held.version, nowNanos));
+    }
     if (nowNanos >= nextReviewNanos) {
       nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
       reviewRequested = true;

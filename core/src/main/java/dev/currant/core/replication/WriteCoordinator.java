@@ -342,7 +342,9 @@ public final class WriteCoordinator {
       floor = Math.max(floor, write.afterClock);
     }
     return StampZones.alignStamp(
-            local.clock.takeStamp(floor), Objects.requireNonNull(write.content))
+            local.clock.takeStamp(floor),
+            Objects.requireNonNull(write.content),
+            local.config.replicaIndex())
         | local.config.replicaIndex();
   }
 

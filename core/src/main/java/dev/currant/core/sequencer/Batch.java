@@ -28,6 +28,9 @@ final class Batch {
   /** When a granted batch stops waiting for its senders' confirmations. */
   long confirmationEndNanos = Times.DISTANT_FUTURE;
 
+  /** Whether the reservation is announced as one that may extend a deadline. */
+  boolean mayRenew;
+
   int grantMask;
   int refusalMask;
 

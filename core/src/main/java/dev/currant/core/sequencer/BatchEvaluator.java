@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * result.
  */
 final class BatchEvaluator {
+  static final String DEFERRAL_MESSAGE = "the key is about to expire";
+
   private static final long VERSION_STEP = Versions.REPLICA_INDEX_MASK + 1;
 
   private record Evaluation(Attempt attempt, List<UpdateReply> replies) {}
@@ -49,13 +51,14 @@ final class BatchEvaluator {
     this.stamp = stamp;
     this.shardLeadMillis = clock.getShardLeadMillis(nowNanos);
     RowAttributes attributes = base.getAttributes();
-    // Reads judge a final deadline by the shard's time, so the Unix time must not overrule that.
-    boolean hasExpired =
-        attributes.isDeadlineFinal() && attributes.isExpiredAt(stamp, shardLeadMillis);
+    // The stamp decides, and not the time now: a write between the two may have replaced the base.
+    boolean hasExpired = attributes.isExpiredAt(stamp, shardLeadMillis);
     this.isDeadlineFinal = attributes.isDeadlineFinal() && !hasExpired;
     long unixMillis = clock.getUnixMillis(nowNanos);
     if (isDeadlineFinal) {
       finalLeadMillis = attributes.finalLeadMillis();
+    }
+    if (attributes.hasDeadline() && !hasExpired) {
       unixMillis = Math.min(unixMillis, attributes.deadlineMillis() - 1);
     }
     KeyState state =
@@ -158,7 +161,7 @@ final class BatchEvaluator {
         attempt.sendFailure(
             OutcomeRecord.Kind.DEFERRED,
             base.getAttributes().getDeadlineClock(shardLeadMillis),
-            "the key is about to expire");
+            DEFERRAL_MESSAGE);
         continue;
       }
       // The value may have grown since the attempt was admitted.

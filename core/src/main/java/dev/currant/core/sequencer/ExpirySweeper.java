@@ -16,6 +16,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,10 +25,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Requests two rewrites for each row with a deadline. The first, shortly before the deadline, makes
- * the deadline final, so that reads need not wait for the second, which stores the tombstone.
- * {@link BatchEvaluator} decides what a rewrite does, so a lost or repeated request costs only
- * time.
+ * Requests the rewrite that stores the tombstone of each expired row. While the voters make no
+ * {@linkplain dev.currant.core.expiry promises}, it also requests one shortly before the deadline,
+ * which makes that final, so that reads need not wait for the tombstone. {@link BatchEvaluator}
+ * decides what a rewrite does, so a lost or repeated request costs only time.
  *
  * <p>Every voter queues the deadlines of the next seconds, and the sequencer acts on them. Owned by
  * the replica thread, except {@link #requestExpiry}. See journal/expiry.md.
@@ -83,6 +84,20 @@ public final class ExpirySweeper {
   /** Returns how long before its deadline a row is rewritten. Updates of the key wait meanwhile. */
   static long computeLeadNanos(PeerSet peers, long nowNanos) {
     return LEAD_MARGIN_NANOS + 3 * peers.getLongestRoundTripNanos(nowNanos);
+  }
+
+  private long computeFinalizationNanos(long nowNanos) {
+    return local.expiryBound.isAdvancing() ? 0 : computeLeadNanos(peers, nowNanos);
+  }
+
+  /**
+   * A slower rewrite has waited in a queue. Without the nearest voter, each of its three round
+   * trips to a quorum is a long one, and it waits for the other voters' writes too.
+   */
+  private long computeMaxLatencyNanos(long nowNanos) {
+    long quorumRoundTripNanos =
+        Math.min(peers.getLiveRoundTripNanos(nowNanos), peers.getLongestRoundTripNanos(nowNanos));
+    return computeLeadNanos(peers, nowNanos) + 2 * quorumRoundTripNanos;
   }
 
   /** Queues the near deadlines of a payload that has become visible. */
@@ -158,7 +173,7 @@ public final class ExpirySweeper {
     }
     long dueUnixNanos =
         Math.min(
-            firstUnixNanos, finalizations.getFirstUnixNanos() - computeLeadNanos(peers, nowNanos));
+            firstUnixNanos, finalizations.getFirstUnixNanos() - computeFinalizationNanos(nowNanos));
     return Math.max(nextSweepNanos, nowNanos + dueUnixNanos - unixNanos);
   }
 
@@ -180,7 +195,8 @@ public final class ExpirySweeper {
       deletions.addDeadline(finalizations.removeFirst());
     } else if (!hasRewriteCapacity()) {
       return false;
-    } else if (finalizations.getFirstUnixNanos() <= unixNanos + computeLeadNanos(peers, nowNanos)) {
+    } else if (finalizations.getFirstUnixNanos()
+        <= unixNanos + computeFinalizationNanos(nowNanos)) {
       new Rewrite(finalizations.removeFirst().key(), /* isDeletion= */ false).lookUpRow();
     } else if (deletions.getFirstUnixNanos() <= unixNanos) {
       startDeletion(deletions.removeFirst().key());
@@ -232,7 +248,10 @@ public final class ExpirySweeper {
     private void submitIfNeeded(Row row) {
       lookupCount--;
       long nowNanos = local.getNowNanos();
-      long leadNanos = row.isDeadlineFinal() ? 0 : computeLeadNanos(peers, nowNanos);
+      if (local.expiryBound.coversRow(row, Slots.computeSlot(key))) {
+        row.markDeadlineFinal();
+      }
+      long leadNanos = row.isDeadlineFinal() ? 0 : computeFinalizationNanos(nowNanos);
       long deadlineClock = row.getDeadlineClock(local.deadlineClock.getShardLeadMillis(nowNanos));
       long remainingNanos = deadlineClock - local.clock.getClockAt(nowNanos);
       if (remainingNanos > leadNanos) {
@@ -245,7 +264,7 @@ public final class ExpirySweeper {
         return;
       }
       valueBytes = row.valueLength;
-      onTimeEndNanos = nowNanos + computeLeadNanos(peers, nowNanos);
+      onTimeEndNanos = nowNanos + computeMaxLatencyNanos(nowNanos);
       window.addRewrite(valueBytes);
       updates.submitUpdates(key, List.of(), new RequestOptions(), this);
     }

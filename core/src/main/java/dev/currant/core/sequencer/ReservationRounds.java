@@ -8,6 +8,7 @@ import dev.currant.core.replication.Replicator;
 import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.GrantRecord;
 import dev.currant.core.wire.ReceiptRecord;
@@ -120,8 +121,7 @@ public final class ReservationRounds {
             queue.takeBase(batch.version).getVersion(),
             batch.attempts,
             nowNanos);
-      } else if (replicator.voterRules.tryGrantReservation(
-          queue.key, batch.version, () -> sendReservation(batch), nowNanos)) {
+      } else if (tryReserveKey(batch, nowNanos)) {
         queue.isReserving = true;
         batch.waitEndNanos = Attempt.findLastDeadline(batch.attempts);
         batchesByVersion.put(batch.version, batch);
@@ -129,6 +129,20 @@ public final class ReservationRounds {
         queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "another sequencer has reserved the key");
       }
     }
+  }
+
+  private boolean tryReserveKey(Batch batch, long nowNanos) {
+    batch.mayRenew =
+        !local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+            || hasRenewableBase(batch);
+    return replicator.voterRules.tryGrantReservation(
+        batch.queue.key, batch.version, batch.mayRenew, () -> sendReservation(batch), nowNanos);
+  }
+
+  private boolean hasRenewableBase(Batch batch) {
+    RowAttributes attributes =
+        local.expiryBound.finalizeIfCovered(batch.queue.takeBase(batch.version)).getAttributes();
+    return attributes.hasDeadline() && !attributes.isDeadlineFinal();
   }
 
   private static boolean refuseIfExpired(Attempt attempt, long version, long nowNanos) {
@@ -162,7 +176,8 @@ public final class ReservationRounds {
   private void sendReservation(Batch batch) {
     if (batchesByVersion.containsKey(batch.version)) {
       ReservationRecord record =
-          new ReservationRecord(batch.queue.key, batch.version, /* isCopy= */ false);
+          new ReservationRecord(
+              batch.queue.key, batch.version, /* isCopy= */ false, batch.mayRenew);
       peers.forEach(peer -> peer.appendRecord(record));
       batch.grantMask |= 1 << local.config.replicaIndex();
       endRoundIfDecided(batch, local.getNowNanos());
@@ -185,6 +200,8 @@ public final class ReservationRounds {
         isGranted ? queues.findSlotRefusal(batch) : "no quorum granted the key's reservation";
     if (refusal != null) {
       queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, refusal);
+    } else if (!batch.mayRenew && hasRenewableBase(batch)) {
+      queues.refuseBatch(batch, ErrorCode.UNAVAILABLE, "the key got a deadline during the update");
     } else if (local.purgeBound.tryIntroduceEntry(batch.version)) {
       replicateResult(batch, nowNanos);
       queues.closeBatch(batch);
@@ -243,7 +260,7 @@ public final class ReservationRounds {
             batch.queue, base, BatchEvaluator.computeFirstStamp(batch.attempts, batch.version));
     List<Answer> answers =
         evaluator.applyAttempts(batch.attempts, batch.version, receipts, queues.window);
-    if (batch.attempts.stream().anyMatch(Attempt::isRewrite)) {
+    if (!local.expiryBound.isAdvancing() && batch.attempts.stream().anyMatch(Attempt::isRewrite)) {
       evaluator.finalizeDeadlineThrough(
           batch.version
               + ExpirySweeper.computeLeadNanos(peers, nowNanos)

@@ -80,12 +80,16 @@ public final class Sequencer {
   private final KeyQueues queues;
   private final UnchangedRowReader unchangedRows;
   private final RowLookup rowLookup;
+  private final NearDeadlines nearDeadlines;
   private final RowLookup smallRowLookup;
   private final TokenBucket largeRowBudget = new TokenBucket(LARGE_ROW_BURST_SECONDS);
   private final Map<Integer, AttemptSender> sendersByIndex = new HashMap<>();
 
   /** In order of version. */
   private final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>();
+
+  /** The stamped batches that do not wait for the voters' lower writes. */
+  private final ArrayDeque<Batch> urgentBatches = new ArrayDeque<>();
 
   private final ArrayDeque<Runnable> waitingLoads = new ArrayDeque<>();
   private int loadCount;
@@ -105,6 +109,7 @@ public final class Sequencer {
     this.peers = peers;
     this.writes = writes;
     this.selector = selector;
+    this.nearDeadlines = new NearDeadlines(local, peers);
     this.queues = new KeyQueues(local, table, new ResultWindow(local, peers));
     this.unchangedRows = new UnchangedRowReader(local, reader, queues.window, queues::addAttempt);
     this.rounds =
@@ -188,6 +193,10 @@ public final class Sequencer {
   /** Reserves the batches whose wait has ended. Heartbeats bring the polls that it needs. */
   public void reserveBatches(long nowNanos) {
     rounds.pollRounds(nowNanos);
+    for (Batch batch; (batch = urgentBatches.poll()) != null; ) {
+      batch.queue.readyBatches.add(batch);
+      rounds.startRound(batch.queue, nowNanos);
+    }
     if (stampedBatches.isEmpty()) {
       return;
     }
@@ -309,6 +318,7 @@ public final class Sequencer {
       unchanged.forEach(attempt -> attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE));
       unchanged.clear();
     }
+    unchanged.removeIf(attempt -> nearDeadlines.tryDeferCreation(attempt, highest, nowNanos));
     // An attempt that changes nothing must still follow the earlier writes that are unconfirmed.
     unchanged.removeIf(attempt -> !evaluator.isOutdated(attempt) && batch.attempts.add(attempt));
     if (!unchanged.isEmpty()) {
@@ -338,14 +348,17 @@ public final class Sequencer {
         resultBytes,
         hasRewrite,
         Attempt.findLastDeadline(batch.attempts),
-        new StampCallback(batch, row.getVersion()));
+        new StampCallback(
+            batch, row.getVersion(), /* changesRow= */ !changing.isEmpty() && !hasRewrite));
   }
 
   private final class StampCallback implements RequestCallback<Long> {
     private final Batch batch;
     private final long rowVersion;
+    private final boolean changesRow;
 
-    StampCallback(Batch batch, long rowVersion) {
+    StampCallback(Batch batch, long rowVersion, boolean changesRow) {
+      this.changesRow = changesRow;
       this.batch = batch;
       this.rowVersion = rowVersion;
     }
@@ -356,8 +369,17 @@ public final class Sequencer {
           version > rowVersion, "a batch is stamped above the row that it has read", version);
       long nowNanos = local.getNowNanos();
       batch.version = version;
-      batch.waitEndNanos = nowNanos + computeWriteWaitNanos(nowNanos);
-      stampedBatches.add(batch);
+      long waitNanos = computeWriteWaitNanos(nowNanos);
+      batch.waitEndNanos = nowNanos + waitNanos;
+      // The wait only spares a concurrent write of the key an UNKNOWN. The key's batches keep their
+      // order.
+      if (changesRow
+          && batch.queue.openBatchCount == 1
+          && nearDeadlines.isRenewalUrgent(batch.queue.getHighestEntry(), waitNanos)) {
+        urgentBatches.add(batch);
+      } else {
+        stampedBatches.add(batch);
+      }
     }
 
     @Override

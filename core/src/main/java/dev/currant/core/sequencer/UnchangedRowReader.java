@@ -104,7 +104,7 @@ final class UnchangedRowReader {
       readBytes -= rowBytes;
       BatchEvaluator evaluator =
           new BatchEvaluator(
-              row,
+              local.expiryBound.finalizeIfCovered(row),
               /* purgeBound= */ 0,
               local.clock.readClock(),
               local.deadlineClock,

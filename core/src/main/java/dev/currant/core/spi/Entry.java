@@ -66,6 +66,15 @@ public final class Entry implements Payload {
         key, null, version, RowAttributes.NONE, Slots.computeSlot(key), /* isReservation= */ true);
   }
 
+  /** Creates the log record of a limit of the voter's expiry promises. It is logged as pending. */
+  public static Entry createExpiryLimit(long limitClock) {
+    return createReservation(CONTROL_KEY, limitClock);
+  }
+
+  public boolean isExpiryLimit() {
+    return isReservation && isControl();
+  }
+
   public boolean isReservation() {
     return isReservation;
   }

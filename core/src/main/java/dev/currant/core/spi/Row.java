@@ -189,6 +189,11 @@ public class Row {
     }
   }
 
+  /** As {@link RowAttributes#withFinalDeadline}, for a deadline that is not final. */
+  public final void markDeadlineFinal() {
+    headerFlags |= RowHeader.FINAL_DEADLINE;
+  }
+
   /** Turns a row that has passed its final deadline into the tombstone that reads report. */
   public final void markExpired() {
     originalVersion = getWriteVersion();

@@ -142,6 +142,12 @@ public record RowAttributes(
         result ? blindWriteVersion : NO_BLIND_WRITE_VERSION);
   }
 
+  /** The deadline then passes when the shard's time reaches it. */
+  public RowAttributes withFinalDeadline() {
+    return new RowAttributes(
+        isResult, isHash, deadlineMillis, true, sequence, originalVersion, 0, blindWriteVersion);
+  }
+
   /** The new deadline is not final. */
   public RowAttributes withDeadline(long newDeadlineMillis) {
     return new RowAttributes(

@@ -64,8 +64,15 @@ public sealed interface PacketSection
    *
    * @param slotEpoch the last move of the key's slot that the sender had committed when it looked
    *     up its vote
+   * @param expiryBound the sender's {@code ExpiryBound}
    */
-  record QuorumReply(long id, int slotEpoch, EntryRecord record) implements PacketSection {}
+  record QuorumReply(long id, int slotEpoch, EntryRecord record, long expiryBound)
+      implements PacketSection {
+    private static QuorumReply decodeFrom(long expiryBound, ByteBuffer buffer) {
+      return new QuorumReply(
+          buffer.getLong(), buffer.getInt(), EntryRecord.decodeFrom(buffer), expiryBound);
+    }
+  }
 
   /**
    * Decodes the rest of {@code buffer}, and changes no other state.
@@ -91,7 +98,8 @@ public sealed interface PacketSection
             case DISK_REPORT -> DiskReport.decodeFrom(buffer);
             case SEQUENCER_STATUS -> SequencerStatus.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
-            case WATERMARK -> Watermark.decodeFrom(buffer);
+            case WATERMARK -> Watermark.decodeFrom(buffer, /* hasExpiry= */ false);
+            case WATERMARK_WITH_EXPIRY -> Watermark.decodeFrom(buffer, /* hasExpiry= */ true);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);
             case SEGMENT_PARITY -> Segment.decodeFrom(buffer, /* isParity= */ true);
             case WINDOW_PARITY -> Parity.decodeFrom(buffer);
@@ -104,8 +112,8 @@ public sealed interface PacketSection
                     buffer.getLong(),
                     buffer.getInt(),
                     EntryRecord.decodeBytes(buffer));
-            case QUORUM_REPLY ->
-                new QuorumReply(buffer.getLong(), buffer.getInt(), EntryRecord.decodeFrom(buffer));
+            case QUORUM_REPLY -> QuorumReply.decodeFrom(/* expiryBound= */ 0, buffer);
+            case QUORUM_REPLY_WITH_EXPIRY -> QuorumReply.decodeFrom(buffer.getLong(), buffer);
           });
     }
     return sections;

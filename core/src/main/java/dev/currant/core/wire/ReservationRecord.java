@@ -7,10 +7,15 @@ import java.nio.ByteBuffer;
  *
  * @param isCopy whether the record only lists, at the head of a stream, a reservation that the
  *     sender holds; it gets no {@link GrantRecord}
+ * @param mayRenew whether the result may extend a deadline; always true below feature level 3
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-public record ReservationRecord(byte[] key, long version, boolean isCopy) implements StreamRecord {
+public record ReservationRecord(byte[] key, long version, boolean isCopy, boolean mayRenew)
+    implements StreamRecord {
   static final byte TAG = 0x44;
+
+  private static final int COPY = 1;
+  private static final int CANNOT_RENEW = 2;
 
   @Override
   public int getEncodedBytes() {
@@ -19,12 +24,19 @@ public record ReservationRecord(byte[] key, long version, boolean isCopy) implem
 
   @Override
   public void encodeTo(ByteBuffer buffer) {
-    buffer.put(TAG).putInt(key.length).put(key).putLong(version).put((byte) (isCopy ? 1 : 0));
+    buffer
+        .put(TAG)
+        .putInt(key.length)
+        .put(key)
+        .putLong(version)
+        .put((byte) ((isCopy ? COPY : 0) | (mayRenew ? 0 : CANNOT_RENEW)));
   }
 
   static ReservationRecord decodeFrom(ByteBuffer buffer) {
     buffer.get();
-    return new ReservationRecord(
-        EntryRecord.decodeBytes(buffer), buffer.getLong(), buffer.get() != 0);
+    byte[] key = EntryRecord.decodeBytes(buffer);
+    long version = buffer.getLong();
+    int flags = buffer.get();
+    return new ReservationRecord(key, version, (flags & COPY) != 0, (flags & CANNOT_RENEW) == 0);
   }
 }

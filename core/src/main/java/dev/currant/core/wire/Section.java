@@ -20,6 +20,10 @@ public enum Section {
   DISK_REPORT(20),
   /** A linear combination of the segments of a {@link ParityWindow}. From feature level 2. */
   WINDOW_PARITY(30),
+  /** A {@link #WATERMARK}, and then its {@link ExpiryPromise}. From feature level 3. */
+  WATERMARK_WITH_EXPIRY(40),
+  /** The sender's expiry bound, and then a {@link #QUORUM_REPLY}. From feature level 3. */
+  QUORUM_REPLY_WITH_EXPIRY(41),
   DEADLINE_CLOCK_REPORT(70),
   CONGESTION_NOTICE(75);
 

@@ -11,6 +11,8 @@ public sealed interface StreamRecord
         ReservationConflict,
         ReservationRecord,
         GrantRecord,
+        RenewalRecord,
+        ExpiryBoundRecord,
         DiscardRecord,
         AttemptRecord,
         ConfirmationRecord,
@@ -30,6 +32,8 @@ public sealed interface StreamRecord
       case ReservationConflict.TAG -> ReservationConflict.decodeFrom(buffer);
       case ReservationRecord.TAG -> ReservationRecord.decodeFrom(buffer);
       case GrantRecord.TAG -> GrantRecord.decodeFrom(buffer);
+      case RenewalRecord.TAG -> RenewalRecord.decodeFrom(buffer);
+      case ExpiryBoundRecord.TAG -> ExpiryBoundRecord.decodeFrom(buffer);
       case DiscardRecord.TAG -> DiscardRecord.decodeFrom(buffer);
       case AttemptRecord.TAG -> AttemptRecord.decodeFrom(buffer);
       case ConfirmationRecord.TAG -> ConfirmationRecord.decodeFrom(buffer);

@@ -22,13 +22,40 @@ public record Watermark(
     long echoNanos,
     HoldPromise promise,
     long clock,
-    long extensionNanos)
+    long extensionNanos,
+    ExpiryPromise expiry)
     implements PacketSection {
 
+  /** Creates a watermark that promises nothing about expiry. */
+  public Watermark(
+      StreamIdentity stream,
+      long segmentCount,
+      long sentSegmentCount,
+      long sendNanos,
+      long echoNanos,
+      HoldPromise promise,
+      long clock,
+      long extensionNanos) {
+    this(
+        stream,
+        segmentCount,
+        sentSegmentCount,
+        sendNanos,
+        echoNanos,
+        promise,
+        clock,
+        extensionNanos,
+        ExpiryPromise.NONE);
+  }
+
   public void writeTo(PacketWriter writer) {
+    boolean hasExpiry = expiry.boundClock() != 0;
+    ByteBuffer buffer =
+        writer.beginSection(
+            hasExpiry ? Section.WATERMARK_WITH_EXPIRY : Section.WATERMARK,
+            StreamIdentity.ENCODED_BYTES + (hasExpiry ? 12 : 10) * Long.BYTES);
     stream
-        .encodeTo(
-            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 10 * Long.BYTES))
+        .encodeTo(buffer)
         .putLong(segmentCount)
         .putLong(sentSegmentCount)
         .putLong(sendNanos)
@@ -39,9 +66,12 @@ public record Watermark(
         .putLong(promise.holdSequence())
         .putLong(clock)
         .putLong(extensionNanos);
+    if (hasExpiry) {
+      buffer.putLong(expiry.promisedClock()).putLong(expiry.boundClock());
+    }
   }
 
-  public static Watermark decodeFrom(ByteBuffer buffer) {
+  public static Watermark decodeFrom(ByteBuffer buffer, boolean hasExpiry) {
     return new Watermark(
         StreamIdentity.decodeFrom(buffer),
         buffer.getLong(),
@@ -50,6 +80,7 @@ public record Watermark(
         buffer.getLong(),
         new HoldPromise(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()),
         buffer.getLong(),
-        buffer.getLong());
+        buffer.getLong(),
+        hasExpiry ? new ExpiryPromise(buffer.getLong(), buffer.getLong()) : ExpiryPromise.NONE);
   }
 }

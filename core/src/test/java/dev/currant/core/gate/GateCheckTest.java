@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.TestReplicas;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.estimator.Estimator;
+import dev.currant.core.expiry.ExpiryPromiser;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
@@ -25,7 +26,13 @@ class GateCheckTest {
   private final PeerSet peers = new PeerSet(local);
   private final EntryTable table = new EntryTable(3, 2);
   private final Gate gate =
-      new Gate(local, peers, table, new Estimator(local.config, 0), new HeldKeys(local, peers));
+      new Gate(
+          local,
+          peers,
+          table,
+          new Estimator(local.config, 0),
+          new HeldKeys(local, peers),
+          new ExpiryPromiser(local, peers));
 
   @Test
   void passesSessionUpToTheStreamClockInSlotWithoutPendingEntries() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.TestReplicas;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.expiry.ExpiryPromiser;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.RowBatch;
@@ -31,7 +32,8 @@ class WriteAdmissionTest {
           TestReplicas.EMPTY_STATE,
           TestReplicas.createMoves());
   private final PeerSet peers = new PeerSet(local);
-  private final GroupCommit commit = new GroupCommit(local, peers);
+  private final GroupCommit commit =
+      new GroupCommit(local, peers, new ExpiryPromiser(local, peers));
   private final WriteAdmission admission =
       new WriteAdmission(
           local,

@@ -27,13 +27,12 @@ final class OverdueRowReads {
   }
 
   /** Exactly one of the callbacks runs, at once if no row is overdue. */
-  void startReads(ReplicaReader reader, long shardLeadMillis, RequestOptions options) {
-    long unexpiredClock = reader.getUnexpiredClock(options);
+  void startReads(ReplicaReader reader, RequestOptions options) {
     options.renewsErrorBudget = false;
     options.confidence = Math.ceil(options.confidence);
     for (int index = 0; index < rows.size(); index++) {
       Entry row = rows.get(index);
-      if (row.getAttributes().isExpiredAt(unexpiredClock, shardLeadMillis)) {
+      if (reader.mayHaveExpired(row, options)) {
         unfinishedCount++;
         reader.readAsync(row.getKey(), row.getSlot(), options, createCallback(index));
       }

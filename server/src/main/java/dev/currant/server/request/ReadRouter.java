@@ -268,8 +268,10 @@ public final class ReadRouter {
     /** Only the gate can judge the deadline of a newer row than it has seen. */
     private boolean mayHaveExpired(Outcome gated, Row row) {
       return row.version > gated.version
-          && row.getDeadlineClock(replica.instance().replica().getShardLeadMillis())
-              <= replica.reader().getUnexpiredClock(operation.request.settings.options);
+          && row.hasDeadline()
+          && replica
+              .reader()
+              .mayHaveExpired(row.toEntry(operation.key), operation.request.settings.options);
     }
 
     private Outcome admitRow(Outcome gated, Row row) {

@@ -128,7 +128,6 @@ abstract class ShardPageRequest extends BarrierReply {
     new OverdueRowReads(rows, onSuccess, this::handleFailure)
         .startReads(
             replica.reader(),
-            dispatcher.getShardLeadMillis(),
             createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
   }
 

@@ -2,6 +2,7 @@ package dev.currant.simulation.check;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowAttributes;
+import dev.currant.core.time.HybridClock;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +27,8 @@ public final class ExpiryCheck {
    *     the reply
    * @param endUnixMillis the highest deadline clock of any node by the time of the reply, or the
    *     time that a majority of the wall clocks has reached if that is higher
-   * @param earliestWallMillis every deadline up to this had passed at the request, by the machines'
-   *     clocks alone
+   * @param earliestWallMillis every deadline up to this had passed throughout the call, by the
+   *     machines' clocks alone
    * @param latestWallMillis no later deadline had passed at the reply, by those clocks
    * @param latestFinalWallMillis the same for a final deadline
    */
@@ -44,12 +45,19 @@ public final class ExpiryCheck {
       long latestFinalWallMillis,
       Object request) {
     boolean hadExpiredAtStart(Entry row) {
-      return isExpiredAt(row.getAttributes(), startClock, startUnixMillis)
+      RowAttributes attributes = row.getAttributes();
+      long deadlineClock = attributes.getDeadlineClock(/* shardLeadMillis= */ 0);
+      // The voters may have promised such a deadline before the wall clocks stepped forward.
+      boolean mayAwaitShardTime =
+          deadlineClock > startClock && deadlineClock <= endClock + HybridClock.RESERVATION_NANOS;
+      return (isExpiredAt(attributes, startClock, startUnixMillis) && !mayAwaitShardTime)
           || isDeadlineReachedAt(row.getAttributes(), earliestWallMillis);
     }
 
     boolean mayHaveExpiredByEnd(Entry row) {
-      return isExpiredAt(row.getAttributes(), endClock, endUnixMillis)
+      // A deadline that the voters have promised passes in the shard's time, as a final one does.
+      return (isExpiredAt(row.getAttributes(), endClock, endUnixMillis)
+              || row.getAttributes().isExpiredAt(endClock, /* shardLeadMillis= */ 0))
           && isDeadlineReachedAt(
               row.getAttributes(),
               row.getAttributes().isDeadlineFinal() ? latestFinalWallMillis : latestWallMillis);
@@ -91,7 +99,7 @@ public final class ExpiryCheck {
   public long findStoredVersion(int keyIndex, long version) {
     Entry row = rowsByKeyIndex.apply(keyIndex).get(version - 1);
     return row != null
-            && row.getAttributes().isDeadlineFinal()
+            && row.getAttributes().hasDeadline()
             && Versions.computeExpiredVersion(row.getVersion()) == version
         ? row.getVersion()
         : version;

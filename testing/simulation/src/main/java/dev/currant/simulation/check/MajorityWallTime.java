@@ -2,6 +2,7 @@ package dev.currant.simulation.check;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import dev.currant.core.time.HybridClock;
 import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.MachineClock;
@@ -39,6 +40,7 @@ public final class MajorityWallTime {
 
   private final boolean stopsNodeClock;
   private final boolean restartsNodes;
+  private final boolean restartsQuickly;
   private final boolean mayStepShardTime;
 
   public MajorityWallTime(Cluster cluster) {
@@ -56,7 +58,12 @@ public final class MajorityWallTime {
         !scenario.moveFaults.isEmpty()
             || scenario.faults.stream()
                 .anyMatch(fault -> RESTART_FAULT_KINDS.contains(fault.kind()));
-    this.mayStepShardTime = stopsNodeClock || restartsNodes || !scenario.moves.isEmpty();
+    this.restartsQuickly = restartsNodes && !scenario.delaysRestarts;
+    this.mayStepShardTime =
+        stopsNodeClock
+            || restartsQuickly
+            || (scenario.timingModel.allowsWallClockSkew()
+                && (restartsNodes || !scenario.moves.isEmpty()));
   }
 
   /** Returns the highest time that a majority of some shard's wall clocks has shown. */
@@ -70,7 +77,10 @@ public final class MajorityWallTime {
     if (!keepsTimingAssumption) {
       return Long.MAX_VALUE;
     }
-    return convertToMillis(findHighestValue(MachineClock::getHighestSkewNanos, restartsNodes))
+    // A voter resumes with the limit of its promises, which the server's restart delay outlasts.
+    long limitNanos = restartsQuickly ? HybridClock.RESERVATION_NANOS : 0;
+    return convertToMillis(
+            limitNanos + findHighestValue(MachineClock::getHighestSkewNanos, restartsNodes))
         + toleranceMillis;
   }
 
@@ -82,11 +92,16 @@ public final class MajorityWallTime {
     return mayStepShardTime ? Long.MAX_VALUE : getLatestMillis();
   }
 
-  /** Returns a time through which every deadline has passed. A stopped clock allows no bound. */
-  public long getEarliestMillis() {
+  /**
+   * Returns a time through which every deadline has passed for the last {@code elapsedNanos}. A
+   * stopped clock allows no bound.
+   */
+  public long getEarliestMillis(long elapsedNanos) {
     return stopsNodeClock || !keepsTimingAssumption
         ? Long.MIN_VALUE
-        : convertToMillis(-findHighestValue(clock -> -clock.getLowestSkewNanos(), restartsNodes))
+        : convertToMillis(
+                -findHighestValue(clock -> -clock.getLowestSkewNanos(), restartsNodes)
+                    - elapsedNanos)
             - toleranceMillis;
   }
 

@@ -163,7 +163,7 @@ public final class ExpiryWorkload {
 
   private void sendCall(Call call, Consumer<Call> listener) {
     long startClock = sampleClocks();
-    long earliestWallMillis = wallTime.getEarliestMillis();
+    long startNanos = context.getNowNanos();
     call.observeUnixMillis(sampleDeadlineClocks());
     call.completionListener =
         _ -> {
@@ -186,7 +186,7 @@ public final class ExpiryWorkload {
                         Math.max(highestClock, call.replySessionClock),
                         call.lowestUnixMillis,
                         Math.max(highestUnixMillis, wallTime.getReachedMillis()),
-                        earliestWallMillis,
+                        wallTime.getEarliestMillis(context.getNowNanos() - startNanos),
                         wallTime.getLatestMillis(),
                         wallTime.getLatestFinalMillis(),
                         call));

@@ -2,6 +2,7 @@ package dev.currant.simulation.node;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.time.HybridClock;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -81,6 +82,9 @@ public final class Node {
       killedProcess.killProcess();
       logEvent("process ended");
       discardDiskIfMarked();
+      if (shard.getScenario().delaysRestarts) {
+        delayRestartUntil(context.getNowNanos() + HybridClock.RESERVATION_NANOS);
+      }
       scheduleStart();
     }
   }

@@ -233,9 +233,7 @@ public final class RequestHandler {
                       || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key))
                           > 0);
           if (mayBePurged
-              || (row.hasDeadline()
-                  && row.getDeadlineClock(replica.getShardLeadMillis())
-                      <= reader.getUnexpiredClock(scanOptions))) {
+              || (row.hasDeadline() && reader.mayHaveExpired(row.toEntry(key), scanOptions))) {
             // A scan reports no version for a purged key, and reads an overdue row again.
             thread.execute(
                 () -> {

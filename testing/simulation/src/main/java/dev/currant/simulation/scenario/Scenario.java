@@ -136,6 +136,12 @@ public final class Scenario {
   /** The number of keys with TTLs, which follow those of {@link #updateTraffic}. */
   public int expiringKeyCount;
 
+  /**
+   * Whether a replica starts only one clock reservation after its predecessor's end, as in the
+   * server. A quicker restart makes the shard's time lead.
+   */
+  public boolean delaysRestarts;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
@@ -355,7 +361,8 @@ public final class Scenario {
             + ", "
             + updateTraffic
             + ", expiringKeyCount="
-            + expiringKeyCount);
+            + expiringKeyCount
+            + (delaysRestarts ? ", delaysRestarts" : ""));
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));

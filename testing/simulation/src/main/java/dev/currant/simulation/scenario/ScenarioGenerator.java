@@ -132,6 +132,7 @@ public final class ScenarioGenerator {
     if (generator.choices.drawBoolean(UPDATE_PROBABILITY)) {
       generator.drawUpdates();
       generator.scenario.expiringKeyCount = generator.choices.drawInt(0, 12);
+      generator.scenario.delaysRestarts = generator.scenario.expiringKeyCount % 2 == 1;
     }
     generator.scenario.stepsWallClockAfterSuspends = generator.choices.drawBoolean(0.5);
     generator.scenario.drawUpgrade(generator.choices);

@@ -244,6 +244,7 @@ public final class Disk {
 
   private void observeMoveState(Entry entry) {
     if (entry.isControl()
+        && !entry.isExpiryLimit()
         && ControlValue.decodeRow(entry) instanceof MoveState state
         && (latestMoveState == null || state.isAfter(latestMoveState))) {
       latestMoveState = state;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.update.Expiry;
 import dev.currant.core.update.Update;
 import dev.currant.protocol.Slots;
@@ -63,8 +64,10 @@ class CorrectedClockExpiryTest {
   }
 
   @Test
-  void expiredKeyStaysMissingIfTheWallClocksStepBack() {
-    ScriptedCounter counter = ScriptedCounter.startShard(new Scenario(1, 3, 2));
+  void finalKeyStaysMissingIfTheWallClocksStepBack() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.initialFeatureLevel = FeatureLevel.RELEASE_0_3;
+    ScriptedCounter counter = ScriptedCounter.startShard(scenario);
     ScriptedShard shard = counter.shard();
     writeValue(shard, createTtlOptions(1000));
     shard.runStepwiseUntil(() -> getRow(shard).getAttributes().isDeadlineFinal());

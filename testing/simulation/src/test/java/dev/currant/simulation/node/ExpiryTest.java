@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.update.Expiry;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
@@ -37,7 +38,20 @@ class ExpiryTest {
   }
 
   @Test
+  void updateOfAPromisedRowWaitsForTheDeadline() {
+    long deadlineClock = counter.setWithTtl(5, 1000);
+    counter.runUntilClock(deadlineClock - 40 * MILLISECOND);
+    UpdateReply reply = shard.awaitSuccess(counter.startIncrement(0, 1, new RequestOptions()));
+    assertThat(reply.number()).isOne();
+    assertThat(reply.version()).isGreaterThan(deadlineClock);
+  }
+
+  @Test
   void updateOfAFinalRowWaitsForTheDeadline() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.initialFeatureLevel = FeatureLevel.RELEASE_0_3;
+    ScriptedCounter counter = ScriptedCounter.startShard(scenario);
+    ScriptedShard shard = counter.shard();
     long deadlineClock = counter.setWithTtl(5, 1000);
     shard.runStepwiseUntil(() -> counter.getRow(0).getAttributes().isDeadlineFinal());
     UpdateReply reply = shard.awaitSuccess(counter.startIncrement(0, 1, new RequestOptions()));

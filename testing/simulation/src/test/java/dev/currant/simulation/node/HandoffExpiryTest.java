@@ -15,8 +15,10 @@ import dev.currant.simulation.scenario.ScheduledMove;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bug 1384: keys expire every 5 ms while their slots move between shards with different times. */
 class HandoffExpiryTest {
@@ -26,8 +28,8 @@ class HandoffExpiryTest {
   private final BitSet expiredKeys = new BitSet();
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void expiredKeyStaysMissingAtBothShards(int leadingShardIndex) {
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void expiredKeyStaysMissingAtBothShards(int leadingShardIndex, boolean correctsWallClocks) {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(2, 2, 2);
     scenario.maxHoldNanos = 20 * MILLISECOND;
@@ -36,7 +38,15 @@ class HandoffExpiryTest {
     scenario.moves.add(new ScheduledMove(MOVE_NANOS, new SlotMove(1, 0, 1, slots)));
     ScriptedShard source = new ScriptedShard(scenario);
     CorrectedClockExpiryTest.restartWithCorrectedClocks(source, leadingShardIndex, 3 * SECOND);
-    long moveMillis = (MachineClock.EPOCH_NANOS + MOVE_NANOS) / MILLISECOND;
+    if (!correctsWallClocks) {
+      source
+          .getCluster()
+          .getShard(leadingShardIndex)
+          .getVoters()
+          .forEach(voter -> voter.getClock().stepWallClock(3 * SECOND));
+    }
+    long sourceLeadNanos = leadingShardIndex == 0 && !correctsWallClocks ? 3 * SECOND : 0;
+    long moveMillis = (MachineClock.EPOCH_NANOS + MOVE_NANOS + sourceLeadNanos) / MILLISECOND;
     for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
       RequestOptions options = new RequestOptions();
       options.attributes = options.attributes.withDeadline(moveMillis + 5L * keyIndex);
@@ -44,7 +54,8 @@ class HandoffExpiryTest {
     }
     source.runUntil(() -> source.getNode(0).getClock().readWallNanos() >= moveMillis * MILLISECOND);
 
-    for (int millis = 0; millis < 3000; millis++) {
+    for (int millis = 0; millis < 3000 || expiredKeys.cardinality() < KEY_COUNT; millis++) {
+      assertThat(millis).isLessThan(10_000);
       for (Shard shard :
           List.of(source.getCluster().getShard(1), source.getCluster().getShard(0))) {
         readKeys(shard);
@@ -52,15 +63,36 @@ class HandoffExpiryTest {
       source.runFor(1);
     }
 
-    source.runFor(4000);
-    readKeys(source.getCluster().getShard(1));
-    assertThat(expiredKeys.cardinality()).isEqualTo(KEY_COUNT);
+    assertThat(source.getCluster().getCompletedMoveCount()).isOne();
+  }
+
+  @Test
+  void boundFromBeforeAClockCorrectionAtTheDestinationExpiresNoMovedKey() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    scenario.moves.add(new ScheduledMove(MOVE_NANOS, new SlotMove(1, 0, 1, slots)));
+    ScriptedShard source = new ScriptedShard(scenario);
+    CorrectedClockExpiryTest.restartWithCorrectedClocks(source, 1, 3600 * SECOND);
+    RequestOptions options = new RequestOptions();
+    long deadlineNanos = MachineClock.EPOCH_NANOS + MOVE_NANOS + 60 * SECOND;
+    options.attributes = options.attributes.withDeadline(deadlineNanos / MILLISECOND);
+    source.awaitSuccess(source.startWrite(0, 0, new byte[1], options));
+    source.runUntil(() -> source.getCluster().getCompletedMoveCount() == 1);
+    source.runFor(3000);
+
+    Shard destination = source.getCluster().getShard(1);
+    byte[] key = destination.getKeySpace().getKey(0);
+    CompletableFuture<ReadResult> read = new CompletableFuture<>();
+    beginPipeline(destination)
+        .readAsync(
+            key, Slots.computeSlot(key), new RequestOptions(), ScriptedShard.createCallback(read));
+
+    assertThat(source.awaitSuccess(read).row.copyValue()).isNotNull();
   }
 
   private void readKeys(Shard shard) {
-    NodeProcess process = Objects.requireNonNull(shard.getNode(0).getProcess());
-    ReplicaReader reader = process.getReplica().createReader(process.getReplicaThread());
-    reader.beginPipeline();
+    ReplicaReader reader = beginPipeline(shard);
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
     ReadResult result = new ReadResult();
@@ -72,5 +104,12 @@ class HandoffExpiryTest {
         expiredKeys.set(keyIndex, isMissing);
       }
     }
+  }
+
+  private static ReplicaReader beginPipeline(Shard shard) {
+    NodeProcess process = Objects.requireNonNull(shard.getNode(0).getProcess());
+    ReplicaReader reader = process.getReplica().createReader(process.getReplicaThread());
+    reader.beginPipeline();
+    return reader;
   }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Row;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a read without a token has found a key missing, no later one returns its old value. */
 class MissingKeyOrderTest {
@@ -19,15 +22,21 @@ class MissingKeyOrderTest {
   private ScriptedShard shard;
 
   /** Bug 1325. The deadline passes during the suspend, and voter 0 hears nothing at its end. */
-  @Test
-  void voterWithAStoppedClockReturnsNoExpiredValueIfWritesNeedAllVoters() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4})
+  void voterWithAStoppedClockReturnsNoExpiredValueIfWritesNeedAllVoters(int featureLevel) {
     Scenario scenario = new Scenario(1, 2, 2);
+    scenario.initialFeatureLevel = featureLevel;
     scenario.setRoundTripsMillis(2);
     shard = new ScriptedShard(scenario);
     RequestOptions options = new RequestOptions();
     options.ttlMillis = 2000;
     shard.awaitSuccess(shard.startWrite(0, KEY_INDEX, VALUE, options));
-    shard.runUntil(() -> shard.awaitSuccess(startRead(0)).row.isDeadlineFinal());
+    long deadlineMillis = shard.awaitSuccess(startRead(0)).row.getDeadlineMillis();
+    shard.runUntil(
+        () ->
+            shard.awaitSuccess(startRead(0)).row.isDeadlineFinal()
+                || shard.getReplica(0).getUnixMillis() >= deadlineMillis - 20);
     shard.changeLinksTo(0, link -> link.cutCount++);
     shard.suspendNode(0, 1500, /* stopsWallClock= */ true);
     shard.runFor(1400);

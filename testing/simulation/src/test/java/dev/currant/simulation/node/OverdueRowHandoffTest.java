@@ -27,16 +27,15 @@ class OverdueRowHandoffTest {
     scenario.moves.add(new ScheduledMove(4 * SECOND, new SlotMove(1, 0, 1, slots)));
     ScriptedShard source = new ScriptedShard(scenario);
     RequestOptions writeOptions = new RequestOptions();
-    writeOptions.ttlMillis = 1;
-    // The last write that is acknowledged is too late for its rewrite.
+    writeOptions.ttlMillis = 800;
+    // The last write that is stamped expires after the slots have closed.
     while (source.getReplica(0).getSlotAccess().getMovePhase() != MovePhase.SEALED) {
       var _ = source.startWrite(0, 0, new byte[1], writeOptions);
       source.runFor(10);
     }
-    source.runFor(200);
-
+    source.runFor(810);
     RequestOptions readOptions = new RequestOptions();
-    readOptions.timeoutNanos = 400 * MILLISECOND;
+    readOptions.timeoutNanos = 100 * MILLISECOND;
     CompletableFuture<ReadResult> read = source.startRead(0, 0, Runnable::run, readOptions);
     source.runUntil(read::isDone);
 

@@ -1,0 +1,101 @@
+package dev.currant.core.expiry;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.FeatureLevel;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.time.HybridClock;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.ExpiryPromise;
+import dev.currant.core.wire.RenewalRecord;
+import java.util.List;
+
+/**
+ * Makes this voter's promises, and logs a <em>limit</em> that they never pass, with which a restart
+ * restores the {@link ExpiryBound}. Owned by the replica thread.
+ */
+public final class ExpiryPromiser {
+  /** An unchanged limit is logged again after this time, so that it retains little of the log. */
+  private static final long LOG_INTERVAL_NANOS = HybridClock.RESERVATION_NANOS / 8;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+
+  /** Since when the bound has run ahead of every watermark, or the distant future. */
+  private long activeSinceNanos = Times.DISTANT_FUTURE;
+
+  private long promisedClock;
+  private long loggedLimit;
+  private long loggedBatchClock;
+  private long durableLimit;
+
+  public ExpiryPromiser(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+  }
+
+  public long getPromisedClock() {
+    return promisedClock;
+  }
+
+  /** Tells every member, this one included, that a reservation may renew {@code key}. */
+  public void announceRenewal(byte[] key, long version, long nowNanos) {
+    local.renewals.addRenewal(key, version, nowNanos);
+    RenewalRecord record = new RenewalRecord(key, version);
+    peers.getAllPeers().forEach(peer -> peer.appendRecord(record));
+  }
+
+  /**
+   * Returns what a watermark carries that is valid until {@code safeUntilNanos}. A reader returns a
+   * value whose deadline is above the bounds of its valid watermarks. So the promise follows the
+   * bound only once the watermarks with a lower bound have ended.
+   */
+  public ExpiryPromise extendPromise(long safeUntilNanos, long nowNanos) {
+    if (!followsWallClocks(nowNanos)) {
+      activeSinceNanos = Times.DISTANT_FUTURE;
+    } else {
+      activeSinceNanos = Math.min(activeSinceNanos, nowNanos);
+      long clock = local.clock.getClockAt(Math.max(nowNanos, safeUntilNanos));
+      local.expiryBound.raiseBound(clock);
+      if (nowNanos - activeSinceNanos > local.config.maxHoldNanos()) {
+        promisedClock = Math.max(promisedClock, Math.min(clock, durableLimit));
+      }
+    }
+    return new ExpiryPromise(promisedClock, local.expiryBound.getClock());
+  }
+
+  /**
+   * Adds the limit to the pending entries of the batch with {@code batchClock} if that is due, and
+   * returns the clock of the batch that has it.
+   */
+  public long logLimit(List<Payload> pendingEntries, long batchClock) {
+    long bound = local.expiryBound.getClock();
+    if (bound == 0 || local.config.isReadReplica()) {
+      return batchClock;
+    }
+    if (bound > loggedLimit || batchClock - loggedBatchClock >= LOG_INTERVAL_NANOS) {
+      boolean isActive = activeSinceNanos != Times.DISTANT_FUTURE;
+      loggedLimit = Math.max(bound, isActive ? batchClock + HybridClock.RESERVATION_NANOS : 0);
+      loggedBatchClock = batchClock;
+      durableLimit = Math.min(durableLimit, loggedLimit);
+      pendingEntries.add(Entry.createExpiryLimit(loggedLimit));
+    }
+    return loggedBatchClock;
+  }
+
+  /** Call it once the batch of the last {@link #logLimit} is durable. */
+  public void recordDurableBatch() {
+    durableLimit = loggedLimit;
+  }
+
+  /** A voter that hears no majority may have missed a step of the wall clocks. */
+  private boolean followsWallClocks(long nowNanos) {
+    return local.isVoting()
+        && local.getState() == ReplicaState.SERVING
+        && local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+        && peers.countReachableVoters(nowNanos) >= local.config.replicaCount() / 2
+        && local.deadlineClock.getShardLeadMillis(nowNanos) == 0;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.currant.core.sequencer;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.update.Update;
+import dev.currant.core.wire.OutcomeRecord;
+
+/**
+ * How the sequencer treats a key whose deadline the voters are about to promise. Owned by the
+ * replica thread. See journal/expiry-design.md.
+ */
+final class NearDeadlines {
+  private final LocalReplica local;
+  private final PeerSet peers;
+
+  NearDeadlines(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+  }
+
+  /** Returns whether {@code base} can be renewed now, but no longer after {@code waitNanos}. */
+  boolean isRenewalUrgent(Entry base, long waitNanos) {
+    long remainingNanos = getDeadlineClock(base) - local.expiryBound.getClock();
+    return local.expiryBound.isAdvancing()
+        && remainingNanos > 0
+        && remainingNanos <= waitNanos + peers.getQuorumRoundTripNanos();
+  }
+
+  /**
+   * Defers a {@code SET NX} to the deadline of {@code base}, and returns whether it did. Its client
+   * would otherwise learn that the key exists too late to update it: the {@code INCR} of a rate
+   * limiter would create a counter without a TTL.
+   */
+  boolean tryDeferCreation(Attempt attempt, Entry base, long nowNanos) {
+    long remainingNanos = getDeadlineClock(base) - local.clock.getClockAt(nowNanos);
+    long updateNanos = ExpirySweeper.computeLeadNanos(peers, nowNanos);
+    boolean isDeferred =
+        local.expiryBound.isAdvancing()
+            && remainingNanos <= updateNanos
+            && remainingNanos + 2 * updateNanos < attempt.deadlineNanos - nowNanos
+            && attempt.updates.getLast() instanceof Update.Replace replace
+            && replace.condition() == Update.Condition.ABSENT;
+    if (isDeferred) {
+      attempt.sendFailure(
+          OutcomeRecord.Kind.DEFERRED, getDeadlineClock(base), BatchEvaluator.DEFERRAL_MESSAGE);
+    }
+    return isDeferred;
+  }
+
+  /** The shard's time has no lead while the bound advances. */
+  private static long getDeadlineClock(Entry base) {
+    return base.getAttributes().getDeadlineClock(/* shardLeadMillis= */ 0);
+  }
+}
