@@ -9,7 +9,6 @@ import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowAttributes;
 import dev.currant.core.spi.RowBody;
-import dev.currant.core.spi.RowHeader;
 import dev.currant.protocol.Limits;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.EntryCodec;
@@ -28,6 +27,9 @@ class UndecodableEntryTest extends SingleNodeFixture {
   private static final int RECORD_SIZE_OFFSET = FIRST_RECORD_OFFSET + 12;
   private static final int FIRST_DESCRIPTOR_OFFSET = FIRST_RECORD_OFFSET + 48 + Short.BYTES;
   private static final RowAttributes RESULT = RowAttributes.NONE.withResult(true);
+
+  /** The header of that release had four optional fields. */
+  private static final int MAX_RELEASE_0_3_VALUE_BYTES = Limits.MAX_VALUE_BYTES + 4 * Long.BYTES;
 
   private final Entry result = createResult(Limits.MAX_VALUE_BYTES, RESULT);
   private final Entry filler = TestNode.createEntry(2, 13, 500_000);
@@ -70,7 +72,7 @@ class UndecodableEntryTest extends SingleNodeFixture {
 
   @Test
   void longestValueThatRelease030CouldReplayCanGetADeadline() throws IOException {
-    int valueBytes = Limits.MAX_VALUE_BYTES + RowHeader.MAX_BYTES - 1;
+    int valueBytes = MAX_RELEASE_0_3_VALUE_BYTES;
     node.openStorage();
     node.saveEntries(List.of(createResult(valueBytes, RESULT.withDeadline(Long.MAX_VALUE))));
     node.restartStorage();
@@ -81,7 +83,7 @@ class UndecodableEntryTest extends SingleNodeFixture {
   @Test
   void oversizedEntryCannotBeEncoded() {
     for (RowAttributes attributes : List.of(RowAttributes.NONE, RESULT)) {
-      Entry entry = createResult(Limits.MAX_VALUE_BYTES + RowHeader.MAX_BYTES, attributes);
+      Entry entry = createResult(MAX_RELEASE_0_3_VALUE_BYTES + 1, attributes);
       assertThatIllegalArgumentException().isThrownBy(() -> EntryCodec.computeSize(List.of(entry)));
     }
   }
