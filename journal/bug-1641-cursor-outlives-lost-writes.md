@@ -13,7 +13,9 @@ That also closes the case of bug 724 in which a later forced recovery replaced t
 
 **Rejected.** Keeping the cursors up to the clock that the recovery kept. A page has the current rows, so a reader can hold writes from after its cursor.
 
-**Cost.** After a forced recovery, or the loss of W disks, every reader of the feed needs a full export, also if nothing was in fact lost.
+**Cost.** After a forced recovery, or the loss of W disks, every reader of the feed needs a full export, also if nothing was in fact lost. That includes one lost disk beside a voter that reboots at the same time, since the shard cannot tell that from two lost disks; `GENERATION` already changed there.
+
+**A wrong alarm.** `EarlierReleaseEndToEndTest` then lost its cursors. The markers of an earlier run of the same archive were still on the machine, so its disks really were old copies, and the shard recorded a loss. The test now has its own `marker_directory`.
 
 **What stays.** The comparison is by clocks, as in bug 724. So a cursor that was advanced at the excluded voters after the recovery's clock does not expire. That is by reading.
 

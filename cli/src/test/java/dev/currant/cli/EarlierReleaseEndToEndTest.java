@@ -76,7 +76,12 @@ class EarlierReleaseEndToEndTest {
                       != commit.equals("e624171c"));
       Path topologyFile = directory.resolve("cluster/topology.json");
       CommandResult.runCommand(
-              "cluster", "add-reading-region", "x", "--hosts=127.0.0.1", "--topology", topologyFile)
+              "cluster",
+              "add-reading-region",
+              "x",
+              "--hosts=127.0.0.1,127.0.0.1",
+              "--topology",
+              topologyFile)
           .assertFailure("needs feature level 2");
       assertThat(topologyFile).content().doesNotContain("reading_regions");
       assertThat(cluster.runCommand("finalize-upgrade").assertSuccess()).contains("now use");
@@ -151,11 +156,13 @@ class EarlierReleaseEndToEndTest {
     }
   }
 
-  private static void startExistingCluster(TestCluster cluster) {
+  /** The markers of an earlier run of an archive would show its disks to be old copies. */
+  private void startExistingCluster(TestCluster cluster) {
     cluster
         .startCluster(
             "--set=warm_up=false",
             "--set=cache_size_mb=64",
+            "--set=marker_directory=" + directory.resolve("markers"),
             "--set=purge_tombstones=false",
             "--set=tombstone_retention_s=31536000")
         .assertSuccess();
