@@ -28,4 +28,6 @@ It cannot tell `GETDEL` from `HDEL`, so it lists a key that is rightly missing t
 
 **What stays.** Backfills are exempt from reservations, so an update can be evaluated just before the row arrives, and commit after it. The check's wait covers that within the default deadline. An update that a fault delays for longer shows only in the migration's comparison.
 
+A backfill without the check loses such rows without a message (1682, found by a model tester): that of 0.3.0 until [finalization refuses it](bug-1642-earlier-import-skips-rows.md), and a program that calls `backfillRow`. Storing the tombstone only from level 3 on would bring the revived keys back below it. That is worse, since the migration's comparison finds a missing key, but no extra one.
+
 **Tests.** `AttributesEndToEndTest.backfillNamesTheKeysThatUpdatesFoundMissing`, `UpdatedKeyTest.backfillReportsOnlyTheRowsThatLostToAnUpdate`.

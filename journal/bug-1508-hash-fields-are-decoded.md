@@ -20,6 +20,8 @@ That leaves the files of 0.3.0, which have no version mark.
 
 Such a row has the export's layout or header, compact JSON, sorted names, and canonical base64 only of data that is no plain text. A row that meets all of that by chance equals an old export byte for byte, so no reader can tell. It gets a warning that says how to store the text. So does an edited old export, whose fields are stored as text.
 
+The first version knew only the layout of a full export. A model tester found that it stored the binary fields of `export --since` as text (1683); that layout now counts too.
+
 **Cost.** The export decodes each hash twice. Not timed.
 
 ## 1582: an exported hash was refused

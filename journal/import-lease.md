@@ -23,6 +23,8 @@
 
 Feature level 1 has no updates. At that level, a read and a plain write replace the compare-and-set, and leave a window between them.
 
+A model tester then found a remainder (1684). A new run whose first compare-and-set failed stored its empty checkpoint again, over another run's progress, and replaced 50 of 50 later writes. It now resumes that checkpoint, unless it has `--restart`.
+
 **Cost.** A checkpoint is an update instead of a write, and each run starts with one more. A row's deadline is 15 to 20 s instead of 20. `--restart` now stops a live run, where it was refused before.
 
 **What stays.** If the whole machine is suspended, the client's clock may stop too. The lease also counts the wall clock, but a request that already has its deadline keeps it.

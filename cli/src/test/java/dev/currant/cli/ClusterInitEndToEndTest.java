@@ -66,7 +66,9 @@ class ClusterInitEndToEndTest {
     CommandResult result = CommandResult.runCommand("restore", file, address, "--shard=1");
 
     assertThat(result.exitCode()).isEqualTo(3);
-    assertThat(result.errorOutput()).contains("{a}counted").doesNotContain("written", "renewed");
+    assertThat(result.errorOutput()).contains("{a}counted", "{a}renewed").doesNotContain("written");
+    assertThat(cluster.sendRequest("a", "a1", "EXISTS {a}renewed")).isEqualTo(":0");
+    CommandResult.runCommand("restore", file, address, "--shard=1", "--purged-keys=write");
     assertThat(cluster.requireReply("a", "GET {b}intact")).isEqualTo("0");
     assertThat(cluster.sendRequest("a", "a1", "GET {a}lost")).isEqualTo("50");
     assertThat(cluster.sendRequest("a", "a1", "GET {a}renewed")).isEqualTo("50");

@@ -47,7 +47,8 @@ public interface BulkWriter extends AutoCloseable {
 
   /**
    * As {@link #writeRow}, but the row loses to every write and delete of its key, earlier or later,
-   * that is not a backfill too.
+   * that is not a backfill too. It also loses to an atomic update that found the key missing; see
+   * docs/migration.md.
    */
   void backfillRow(byte[] key, byte[] value) throws InterruptedException;
 

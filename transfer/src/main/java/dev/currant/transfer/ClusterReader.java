@@ -69,7 +69,7 @@ final class ClusterReader {
   private final CallRetrier retrier;
   private final TransferRuntime runtime;
 
-  /** The highest clock of a shard minus the local monotonic time, once it is measured. */
+  /** The lowest clock of a shard minus the local monotonic time, once it is measured. */
   private @Nullable Long clockOffsetNanos;
 
   ClusterReader(CurrantClient client) {
@@ -210,14 +210,17 @@ final class ClusterReader {
   void measureClusterClock() throws IOException, InterruptedException {
     if (clockOffsetNanos == null) {
       long startNanos = runtime.getMonotonicNanos();
-      clockOffsetNanos = Collections.max(fetchVersionBounds().values()) - startNanos;
+      clockOffsetNanos = Collections.min(fetchVersionBounds().values()) - startNanos;
     }
   }
 
-  /** Returns whether the cluster's clock or the local one may have passed the row's deadline. */
+  /**
+   * Returns whether the local clock and every shard's have passed the row's deadline, or almost.
+   * Any one of them can lead the Unix time, and must not excuse a missing key.
+   */
   boolean mayHaveExpired(Row row) {
     return row.isExpiredAt(
-        Math.max(
+        Math.min(
                 runtime.getWallNanos(),
                 runtime.getMonotonicNanos() + Objects.requireNonNullElse(clockOffsetNanos, 0L))
             + CLOCK_MARGIN_NANOS);

@@ -18,6 +18,7 @@ public final class ImportJob {
   private final JobStore store;
   private final JobInput input;
   private final CheckpointRow checkpointRow;
+  private final boolean restarts;
   private Checkpoint startCheckpoint;
 
   /** The unfinished jobs that {@link #tryBeginRun} deletes. */
@@ -31,11 +32,13 @@ public final class ImportJob {
       JobInput input,
       CheckpointRow checkpointRow,
       Checkpoint startCheckpoint,
+      boolean restarts,
       List<JobInput> replacedJobs,
       List<JobInput> unlistedJobs) {
     this.unlistedJobs = unlistedJobs;
     this.store = store;
     this.input = input;
+    this.restarts = restarts;
     this.checkpointRow = checkpointRow;
     this.startCheckpoint = startCheckpoint;
     this.replacedJobs = replacedJobs;
@@ -89,7 +92,8 @@ public final class ImportJob {
       if (isRerun && !restarts) {
         Checkpoint existingCheckpoint = requireCheckpoint(checkpoint);
         if (mustResume(input, job, existingCheckpoint)) {
-          return new ImportJob(store, job, jobRow, existingCheckpoint, List.of(), List.of());
+          return new ImportJob(
+              store, job, jobRow, existingCheckpoint, /* restarts= */ false, List.of(), List.of());
         }
       }
       // A pipe may have other rows than a file with the same first key.
@@ -102,6 +106,7 @@ public final class ImportJob {
         input,
         inputRow,
         Checkpoint.createInitial(mayHaveAttemptsInFlight),
+        restarts,
         replacedJobs,
         unlistedJobs);
   }
@@ -175,8 +180,7 @@ public final class ImportJob {
   }
 
   /**
-   * Makes a resumed job start at the stored checkpoint. A new job keeps its own, which the next
-   * {@link #tryBeginRun} stores again.
+   * Makes the job start at the stored checkpoint, unless it restarts.
    *
    * @throws IllegalStateException if another run has finished or restarted the job
    */
@@ -191,8 +195,13 @@ public final class ImportJob {
         throw createConcurrentRunException();
       }
       startCheckpoint = checkpoint;
-    } else {
+    } else if (restarts || checkpoint.reservedRowCount() == 0) {
       startCheckpoint = Checkpoint.createInitial(/* mayHaveAttemptsInFlight= */ true);
+    } else if (store.findJobs(input).contains(input)) {
+      startCheckpoint = checkpoint;
+    } else {
+      // The run that wrote it has the same content, but another path or other options.
+      throw createConcurrentRunException();
     }
   }
 

@@ -216,10 +216,17 @@ final class RowSender {
     KeyMetadata metadata = current.metadata();
     if (current.equalsRow()) {
       return false;
-    } else if (!Versions.isWritten(metadata.writeVersion())) {
-      return metadata.writeVersion() == Versions.NEVER_WRITTEN || requiresWriteAfterPurge(row);
+    } else if (Versions.isPurgeBound(metadata.writeVersion())) {
+      return requiresWriteAfterPurge(row);
+    } else if (metadata.writeVersion() == Versions.NEVER_WRITTEN) {
+      if (current.version() == Versions.NEVER_WRITTEN || purgedKeyPolicy == PurgedKeyPolicy.WRITE) {
+        return true;
+      }
+      reportUndecidedRow(
+          row,
+          "was missing at an atomic update that may have deleted it; --purged-keys=write loads all such rows");
     } else if (Versions.isWritten(metadata.blindWriteVersion())) {
-      supersededRowCount++;
+      settleSupersededRow(row, metadata);
     } else {
       reportUndecidedRow(
           row, "differs from its row, and may have got an atomic update while it was missing");
@@ -230,7 +237,6 @@ final class RowSender {
   /** Settles a row that differs from its key, which was written or updated after {@code bound}. */
   private void settleChangedRow(Row row, KeyMetadata current, long bound)
       throws IOException, InterruptedException {
-    long sequence = current.attributes().sequence();
     if (mode == WriteMode.BACKFILL) {
       // No backfill can replace the key. BackfillCheck reports it if that loses the row.
       supersededRowCount++;
@@ -242,7 +248,15 @@ final class RowSender {
       reportUndecidedRow(
           row,
           "has changed, and the cluster cannot tell whether that was an atomic update of its earlier value");
-    } else if (sequence != KeyAttributes.NO_SEQUENCE && sequence < row.attributes().sequence()) {
+    } else {
+      settleSupersededRow(row, current);
+    }
+  }
+
+  /** A write with a lower sequence number would have been refused after the row. */
+  private void settleSupersededRow(Row row, KeyMetadata current) {
+    long sequence = current.attributes().sequence();
+    if (sequence != KeyAttributes.NO_SEQUENCE && sequence < row.attributes().sequence()) {
       reportUndecidedRow(row, "was written with a lower sequence number than its row has");
     } else {
       supersededRowCount++;

@@ -271,6 +271,20 @@ class ImportJobTest extends ImportFixture {
     assertThat(getValues("a", "b")).containsExactly("live", "b1");
   }
 
+  /** Bug 1684. */
+  @Test
+  void delayedFirstRunResumesTheJobThatAnotherHasBegun() throws Exception {
+    ImportJob delayedJob = openJob();
+    interruptAtLastRow("a1", "b1");
+    node.setValue("a", "live");
+    Importer.Options options =
+        new Importer.Options(mode, purgedKeyPolicy, 0, false, undecidedKeys::add);
+
+    new Importer(client, runtime, delayedJob, options).importRows(createReader("a1", "b1"));
+
+    assertThat(getValues("a", "b")).containsExactly("live", "b1");
+  }
+
   /** Bug 1643. */
   @Test
   void stopsIfAShardWasAddedAndRemovedBetweenTwoChecks() throws Exception {

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.transfer.MockNode.Outcome;
+import dev.currant.transfer.format.Row;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Bug 1509. The key "\0" is in shard 0, and all others are in shard 1. */
@@ -44,6 +48,19 @@ class ShardRestoreTest extends ImportFixture {
     restoreShard(1);
 
     assertThat(getValues("\0", "a", "b", "e")).containsExactly(null, "a1", "live", "e1");
+  }
+
+  /** Bug 1681. */
+  @Test
+  void leadingShardClockExcusesNoMissingKey() throws Exception {
+    long deadlineMillis = System.currentTimeMillis() + TimeUnit.DAYS.toMillis(1);
+    reconnectClient(TimeUnit.MILLISECONDS.toNanos(deadlineMillis));
+    Row row =
+        new Row(
+            new byte[] {'a'}, new byte[1], KeyAttributes.parseText("deadline=" + deadlineMillis));
+
+    assertThat(new ClusterReader(client, runtime).readKeys(List.of(row)).getFirst().equalsRow())
+        .isFalse();
   }
 
   @Test

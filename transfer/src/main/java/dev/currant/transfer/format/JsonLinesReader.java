@@ -17,7 +17,8 @@ import tools.jackson.core.ObjectReadContext;
 final class JsonLinesReader implements RowReader {
   private static final Pattern EXPORTED_HASH_LINE =
       Pattern.compile(
-          "\ufeff?\\{\"key\":\".*?\",\"value\":\\{\".*\"},\"encoding\":\"hash[^\"]*\"}\\s*",
+          "\ufeff?\\{\"key\":\".*?\",\"value\":\\{\".*\"},\"encoding\":\"hash[^\"]*\""
+              + "(,\"version\":\"\\w{16}\",\"deleted\":false)?}\\s*",
           Pattern.DOTALL);
 
   private final CharsetDecoder decoder = UTF_8.newDecoder();

@@ -34,7 +34,7 @@ class HashFormatTest {
         }
       };
 
-  /** Bug 1508. The third to fifth rows are as release 0.3.0 exported them. */
+  /** Bug 1508. The third to sixth rows are as release 0.3.0 exported them. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -44,6 +44,7 @@ class HashFormatTest {
           JSONL | {"key":"k","value":{"f":"base64:?"},"encoding":"hash"}                   | base64:?        | 0
           JSONL | {"key":"k","value":{"f":"base64:/w==","g":"😀"},"encoding":"hash"}       | ÿ               | 1
           JSONL | {"key":"k","value":{"f":"base64:YmFzZTY0Og=="},"encoding":"hash sequence=1"} | base64:     | 1
+          JSONL | {"key":"k","value":{"f":"base64:/w=="},"encoding":"hash","version":"18f93a61c2d40e71","deleted":false} | ÿ | 3
           CSV   | k,"{""f"":""base64:/w==""}",hash                                         | ÿ               | 1
           JSONL | {"key": "k", "value": {"f": "base64:/w=="}, "encoding": "hash"}          | base64:/w==     | 1
           JSONL | {"key":"k","value":"{\\"f\\":\\"base64:/w==\\"}","encoding":"hash"}      | base64:/w==     | 1
