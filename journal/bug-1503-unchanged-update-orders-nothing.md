@@ -43,6 +43,6 @@ Median latency in ms of 41 updates in virtual time, at round trips of 12, 70 and
 | Changes nothing, before | c is down | 31 | 15 | |
 | Changes nothing, after | c is down | 72 | 62 | |
 
-With all voters, none of 123 such updates stored a row. While a voter is down, or is so far that its writes are not awaited, each batch of them stores a rewrite. That raises the key's version, and needs a write quorum.
+With all voters, none of 123 such updates stored a row. While a voter is down or late, each batch of them stores a rewrite. That raises the key's version, and needs a write quorum. The rewrites caused bugs [1660](bug-1660-unchanged-updates-starve-far-writes.md) and [1661](bug-1661-rewrites-starve-compare-and-set.md).
 
 **Test.** `UnchangedUpdateOrderTest`: a write or a result, behind a stalled flush, a crash or a cut, followed by an update at another voter; and an abandoned conditional write.

@@ -22,7 +22,7 @@ final class Batch {
 
   long version;
 
-  /** When the batch stops waiting for the voters' lower writes, and later for their grants. */
+  /** When the batch stops waiting for the voters' grants. */
   long waitEndNanos;
 
   /** When a granted batch stops waiting for its senders' confirmations. */

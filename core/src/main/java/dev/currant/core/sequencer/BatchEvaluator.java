@@ -74,6 +74,10 @@ final class BatchEvaluator {
                 ? purgeBound
                 : attributes.getBlindWriteVersion(base.getVersion()));
     this.evaluator = new UpdateEvaluator(state, stamp, unixMillis, hashIndexer);
+    // The original version of a tombstone may be that of a value which has expired.
+    if (attributes.isRewrite() && base.getValue() != null) {
+      evaluator.setOriginalVersion(attributes.originalVersion());
+    }
     this.lastVersion = stamp;
   }
 
@@ -141,7 +145,7 @@ final class BatchEvaluator {
                 update ->
                     update instanceof Update.Replace replace
                         && replace.expectedVersion() != Update.Replace.ANY_VERSION
-                        && replace.expectedVersion() < getBaseVersion())
+                        && replace.expectedVersion() < evaluator.getLowestMatchingVersion())
         && evaluateIfUnchanged(attempt) != null;
   }
 

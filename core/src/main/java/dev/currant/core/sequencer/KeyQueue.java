@@ -18,6 +18,9 @@ final class KeyQueue {
   /** The attempts that are in no batch yet. */
   List<Attempt> arrivals = new ArrayList<>(1);
 
+  /** The batches that wait for the voters' lower writes, in order of version. */
+  final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>(1);
+
   /** The batches that may be reserved, in order of version. */
   final ArrayDeque<Batch> readyBatches = new ArrayDeque<>(1);
 
@@ -54,6 +57,15 @@ final class KeyQueue {
       lastHashIndex = new HashIndex(hash);
     }
     return lastHashIndex;
+  }
+
+  /** Ends the wait of the batches up to {@code version}, and returns whether any still waited. */
+  boolean endWaitsThrough(long version) {
+    int readyCount = readyBatches.size();
+    while (!stampedBatches.isEmpty() && stampedBatches.element().version <= version) {
+      readyBatches.add(stampedBatches.remove());
+    }
+    return readyBatches.size() > readyCount;
   }
 
   Entry getHighestEntry() {

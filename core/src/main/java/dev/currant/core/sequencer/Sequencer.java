@@ -71,6 +71,8 @@ public final class Sequencer {
   /** The writes of a voter within this round trip are awaited, however near the quorum is. */
   private static final long AWAITED_ROUND_TRIP_NANOS = 150 * MILLISECOND;
 
+  private record WaitingBatch(KeyQueue queue, long version, long waitEndNanos) {}
+
   public final ReservationRounds rounds;
 
   private final LocalReplica local;
@@ -86,7 +88,10 @@ public final class Sequencer {
   private final Map<Integer, AttemptSender> sendersByIndex = new HashMap<>();
 
   /** In order of version. */
-  private final ArrayDeque<Batch> stampedBatches = new ArrayDeque<>();
+  private final ArrayDeque<WaitingBatch> stampedBatches = new ArrayDeque<>();
+
+  /** As {@link #stampedBatches}, with a longer wait that a later batch of the key can end. */
+  private final ArrayDeque<WaitingBatch> unchangedBatches = new ArrayDeque<>();
 
   /** The stamped batches that do not wait for the voters' lower writes. */
   private final ArrayDeque<Batch> urgentBatches = new ArrayDeque<>();
@@ -197,17 +202,20 @@ public final class Sequencer {
       batch.queue.readyBatches.add(batch);
       rounds.startRound(batch.queue, nowNanos);
     }
-    if (stampedBatches.isEmpty()) {
+    if (stampedBatches.isEmpty() && unchangedBatches.isEmpty()) {
       return;
     }
     long receivedClock = selector.getReceivedClock(nowNanos);
     List<KeyQueue> readyQueues = new ArrayList<>();
-    while (!stampedBatches.isEmpty()
-        && (stampedBatches.element().version <= receivedClock
-            || stampedBatches.element().waitEndNanos <= nowNanos)) {
-      Batch batch = stampedBatches.remove();
-      batch.queue.readyBatches.add(batch);
-      readyQueues.add(batch.queue);
+    for (ArrayDeque<WaitingBatch> batches : List.of(stampedBatches, unchangedBatches)) {
+      while (!batches.isEmpty()
+          && (batches.element().version <= receivedClock
+              || batches.element().waitEndNanos <= nowNanos)) {
+        WaitingBatch batch = batches.remove();
+        if (batch.queue.endWaitsThrough(batch.version)) {
+          readyQueues.add(batch.queue);
+        }
+      }
     }
     readyQueues.forEach(queue -> rounds.startRound(queue, nowNanos));
   }
@@ -215,7 +223,24 @@ public final class Sequencer {
   /** A stamped batch may still become a result. */
   private long getLowestUnsentVersion() {
     long version = rounds.getLowestUnsentVersion();
-    return stampedBatches.isEmpty() ? version : Math.min(version, stampedBatches.element().version);
+    for (ArrayDeque<WaitingBatch> batches : List.of(stampedBatches, unchangedBatches)) {
+      version = batches.isEmpty() ? version : Math.min(version, batches.element().version);
+    }
+    return version;
+  }
+
+  /**
+   * A batch that changes nothing waits even for a far voter, if it has the time. Its result would
+   * fail the very write that its clients poll for.
+   */
+  private void beginWriteWait(Batch batch, boolean isUnchanged, long nowNanos) {
+    long fullWaitNanos = peers.getLongestRoundTripNanos(nowNanos) + WRITE_WAIT_MARGIN_NANOS;
+    boolean awaitsAllVoters =
+        isUnchanged && fullWaitNanos < (Attempt.findLastDeadline(batch.attempts) - nowNanos) / 2;
+    long waitNanos = awaitsAllVoters ? fullWaitNanos : computeWriteWaitNanos(nowNanos);
+    (awaitsAllVoters ? unchangedBatches : stampedBatches)
+        .add(new WaitingBatch(batch.queue, batch.version, nowNanos + waitNanos));
+    batch.queue.stampedBatches.add(batch);
   }
 
   /** A voter far beyond the quorum delays no update. Its concurrent writes of the key may fail. */
@@ -348,17 +373,18 @@ public final class Sequencer {
         resultBytes,
         hasRewrite,
         Attempt.findLastDeadline(batch.attempts),
-        new StampCallback(
-            batch, row.getVersion(), /* changesRow= */ !changing.isEmpty() && !hasRewrite));
+        new StampCallback(batch, row.getVersion(), changing.isEmpty(), hasRewrite));
   }
 
   private final class StampCallback implements RequestCallback<Long> {
     private final Batch batch;
     private final long rowVersion;
-    private final boolean changesRow;
+    private final boolean isUnchanged;
+    private final boolean hasRewrite;
 
-    StampCallback(Batch batch, long rowVersion, boolean changesRow) {
-      this.changesRow = changesRow;
+    StampCallback(Batch batch, long rowVersion, boolean isUnchanged, boolean hasRewrite) {
+      this.isUnchanged = isUnchanged;
+      this.hasRewrite = hasRewrite;
       this.batch = batch;
       this.rowVersion = rowVersion;
     }
@@ -367,18 +393,18 @@ public final class Sequencer {
     public void onSuccess(Long version) {
       checkInvariant(
           version > rowVersion, "a batch is stamped above the row that it has read", version);
-      long nowNanos = local.getNowNanos();
       batch.version = version;
-      long waitNanos = computeWriteWaitNanos(nowNanos);
-      batch.waitEndNanos = nowNanos + waitNanos;
+      long nowNanos = local.getNowNanos();
       // The wait only spares a concurrent write of the key an UNKNOWN. The key's batches keep their
       // order.
-      if (changesRow
+      if (!isUnchanged
+          && !hasRewrite
           && batch.queue.openBatchCount == 1
-          && nearDeadlines.isRenewalUrgent(batch.queue.getHighestEntry(), waitNanos)) {
+          && nearDeadlines.isRenewalUrgent(
+              batch.queue.getHighestEntry(), computeWriteWaitNanos(nowNanos))) {
         urgentBatches.add(batch);
       } else {
-        stampedBatches.add(batch);
+        beginWriteWait(batch, isUnchanged, nowNanos);
       }
     }
 

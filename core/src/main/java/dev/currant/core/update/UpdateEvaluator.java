@@ -45,6 +45,7 @@ public final class UpdateEvaluator {
   private long sequence;
   private long version;
   private long blindWriteVersion;
+  private long originalVersion = Long.MAX_VALUE;
   private boolean changed;
 
   /**
@@ -93,6 +94,16 @@ public final class UpdateEvaluator {
   public @Nullable UpdateReply evaluateIfUnchanged(Update update) {
     Decision decision = decideUpdate(update);
     return decision.mutation == null ? decision.reply : null;
+  }
+
+  /** Notes that the base has had its value and deadline since {@code originalVersion}. */
+  public void setOriginalVersion(long originalVersion) {
+    this.originalVersion = originalVersion;
+  }
+
+  /** Returns the lowest {@code IFVERSION} that holds now. */
+  public long getLowestMatchingVersion() {
+    return changed ? version : Math.min(version, originalVersion);
   }
 
   /** Returns whether the base has expired or an update has been applied. */
@@ -162,7 +173,8 @@ public final class UpdateEvaluator {
 
   private Decision decideReplace(Update.Replace update) {
     if (update.expectedVersion() != Update.Replace.ANY_VERSION
-        && update.expectedVersion() != version) {
+        && (update.expectedVersion() < getLowestMatchingVersion()
+            || update.expectedVersion() > version)) {
       return keepRow(Status.VERSION_MISMATCH, version);
     } else if (update.sequence() != NO_SEQUENCE && update.sequence() <= sequence) {
       return keepRow(Status.SEQUENCE_NOT_ABOVE, sequence);

@@ -11,6 +11,7 @@ import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.simulation.scenario.Scenario;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,67 @@ class UnchangedUpdateOrderTest {
     assertThat(runUpdate(0, createCompareAndSet(version - 1)).status())
         .isEqualTo(UpdateReply.Status.VERSION_MISMATCH);
     assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isTrue();
+  }
+
+  /** Bug 1661. */
+  @Test
+  void versionFromBeforeARewriteStillMatches() {
+    long version = shard.awaitSuccess(counter.startSet(0, 0));
+    shard.killNode(2, /* downMillis= */ 10_000);
+    shard.runFor(1000);
+    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
+    long rewriteVersion = counter.getRow(0).getVersion();
+    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
+    assertThat(rewriteVersion).isStrictlyBetween(version, counter.getRow(0).getVersion());
+
+    List<UpdateReply> replies =
+        shard.awaitSuccess(
+            counter.startUpdates(
+                0,
+                List.of(
+                    createCompareAndSet(version - 1),
+                    createCompareAndSet(rewriteVersion),
+                    createCompareAndSet(version)),
+                new RequestOptions()));
+
+    assertThat(replies).map(UpdateReply::isApplied).containsExactly(false, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {450, 520, 3000})
+  void versionFromBeforeAnExpiryDoesNotMatch(int waitMillis) {
+    counter.setWithTtl(0, /* ttlMillis= */ 400);
+    long version = counter.getRow(0).getVersion();
+    shard.killNode(2, /* downMillis= */ 10_000);
+    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
+    shard.runFor(waitMillis);
+
+    assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
+  }
+
+  /** Bug 1660. */
+  @Test
+  void pollingOvertakesNoWriteOfAFarVoter() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 400, 400);
+    ScriptedCounter stock = new ScriptedCounter(new ScriptedShard(scenario));
+    stock.shard().runFor(3000);
+    stock.shard().awaitSuccess(stock.startSet(0, 0));
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+
+    for (int index = 0; index < 100; index++) {
+      // The far region's updates take two of its round trips, and then wait for a new row's hold.
+      RequestOptions options =
+          index % 3 == 2 ? ScriptedCounter.createLongDeadlineOptions() : new RequestOptions();
+      requests.add(stock.startIncrement(index % 3, -1, options));
+      if (index % 20 == 0) {
+        requests.add(stock.startSet(2, 0));
+      }
+      stock.shard().runFor(20);
+    }
+
+    stock.shard().runFor(2000);
+    assertThat(requests).allSatisfy(request -> assertThat(request).isCompleted());
   }
 
   private void delayNextFlush(Fault fault, int nodeIndex) {
