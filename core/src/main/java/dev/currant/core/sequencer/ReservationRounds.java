@@ -247,7 +247,10 @@ public final class ReservationRounds {
   private boolean mayBeGranted(Batch batch, long nowNanos) {
     int voterMask = batch.grantMask | (1 << local.config.replicaIndex());
     for (Peer peer : peers) {
-      voterMask |= peer.isReachableVoter(nowNanos) ? 1 << peer.index : 0;
+      // A new stream repeats no request for a grant.
+      boolean mayAnswer =
+          peer.isReachableVoter(nowNanos) && batch.streams.hasSameOutgoingStream(peer);
+      voterMask |= mayAnswer ? 1 << peer.index : 0;
     }
     return Integer.bitCount(batch.streams.filterVoters(voterMask & ~batch.refusalMask))
         >= local.config.writeQuorum();
