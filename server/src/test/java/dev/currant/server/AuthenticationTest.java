@@ -124,6 +124,24 @@ final class AuthenticationTest {
     }
   }
 
+  /** An expected failure of bug 1739: the node should close the unauthenticated connection. */
+  @Test
+  void knownIssueUnauthenticatedConnectionsFillTheLimit(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("password"), PASSWORD);
+    Map<String, String> settings =
+        Map.of("client_password_file", file.toString(), "max_connections", "1");
+    try (TestCluster limited = new TestCluster(directory, List.of("a"), 1, settings)) {
+      limited.startNode("a0");
+      try (TestClient unauthenticated = limited.connectTo("a0")) {
+        assertThat(unauthenticated.getText("PING")).startsWith("-NOAUTH ");
+
+        try (TestClient client = limited.connectTo("a0")) {
+          assertThat(client.readReply()).isEqualTo("-BUSY max_connections is 1");
+        }
+      }
+    }
+  }
+
   @Test
   void unsafeOrInvalidSettingsStopTheNode(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("file");

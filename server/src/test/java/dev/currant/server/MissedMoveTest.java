@@ -319,6 +319,25 @@ final class MissedMoveTest {
     assertThat(getText("c0", "PING")).isEqualTo("-LOADING fetching the slot map");
   }
 
+  /** An expected failure of bug 1726: the scan should return the key, or an error. */
+  @Test
+  void knownIssueShardScanOmitsMovedKeysAtANodeThatIsNotServing() throws Exception {
+    startCluster(THREE_REGIONS);
+    runRequest("a1", "CSET", KEY, "value");
+    Topology initial = cluster.getTopology();
+    cluster.stopNode("c0");
+    moveSlots(1, 0, "a0", "b0", "a1", "b1", "c1");
+    assertThat(scanShard("a0")).containsExactly(KEY);
+    cluster.setTopology(initial);
+
+    // Without a replica and topology exchanges, the node stays as it is just after a pause.
+    try (Node node = new Node(cluster.createConfig("c0"))) {
+      node.startListener();
+
+      assertThat(scanShard("c0")).isEmpty();
+    }
+  }
+
   @Test
   void shardScanCoversFormerSlotsAfterARestart() throws Exception {
     startCluster(List.of("a"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.Slots;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.KeyPermissions;
 import dev.currant.server.security.Login;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,37 @@ final class NamedUserTest {
     }
   }
 
+  /** An expected failure of bug 1737: the lease should list no key that the user may not read. */
+  @Test
+  void knownIssueLeaseOfAPatternWithALeadingWildcardListsEveryKey() throws Exception {
+    String key = cluster.findKey("coupon:", 0);
+    try (TestClient client = connectUser("a0", "pages")) {
+      assertThat(client.getText("GET", key)).startsWith("-NOPERM ");
+      TestCluster.waitUntil(
+          "a lease lists the key",
+          () -> {
+            writeKeys(key);
+            return ((String) client.getList("LEASE").get(3)).contains(formatHash(key));
+          });
+    }
+  }
+
+  /** An expected failure of bug 1563: a cursor should not depend on an unreadable key. */
+  @Test
+  void knownIssueScanCursorHasTheHashOfAnUnreadableKey() throws Exception {
+    List<String> keys = List.of("{coupons}:1", "{coupons}:2");
+    writeKeys(keys.toArray(String[]::new));
+    long slotCursor = (long) Slots.computeSlot(keys.getFirst().getBytes(UTF_8)) << Integer.SIZE;
+    try (TestClient client = connectUser("a0", "pages")) {
+      List<Object> page =
+          client.getList("SCAN", Long.toString(slotCursor), "COUNT", "1", "DEADLINE", "20000");
+
+      assertThat(TestClient.castList(page.get(1))).isEmpty();
+      assertThat(keys.stream().map(key -> Long.toString(slotCursor | computeChecksum(key))))
+          .contains((String) page.getFirst());
+    }
+  }
+
   @Test
   void jobRecordsOfOtherUsersAreRefused() {
     KeyPermissions keys = readUser("pricing").keys();
@@ -293,6 +326,12 @@ final class NamedUserTest {
             key + " is written", () -> client.getText("SET", key, "1").equals("OK"));
       }
     }
+  }
+
+  private static long computeChecksum(String key) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key.getBytes(UTF_8));
+    return checksum.getValue();
   }
 
   private static String formatHash(String key) {

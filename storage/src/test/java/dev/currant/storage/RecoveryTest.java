@@ -263,6 +263,29 @@ class RecoveryTest extends SingleNodeFixture {
 
   @Test
   void retentionBoundsTheLogButKeepsPendingEntries() throws IOException {
+    writePastRetentionWithAPendingEntry();
+    node.restartStorage();
+    assertThat(getState().pendingEntries()).hasSize(1);
+    String digest = node.computeDigest();
+
+    node.saveEntries(List.of());
+    TestNode.waitUntil(() -> node.getFigure("log_bytes") <= 1 << 20);
+    node.restartStorage();
+
+    assertThat(getState().diskComplete()).isTrue();
+    assertThat(node.computeDigest()).isEqualTo(digest).startsWith("4000:");
+  }
+
+  /** An expected failure of bug 1730: one small entry should not retain 4 MB of later ones. */
+  @Test
+  void knownIssuePendingEntryRetainsAllLaterSegments() throws IOException {
+    writePastRetentionWithAPendingEntry();
+    node.restartStorage();
+
+    assertThat(node.getFigure("log_bytes")).isGreaterThan(4_000_000);
+  }
+
+  private void writePastRetentionWithAPendingEntry() throws IOException {
     node.logRetentionBytes = 1 << 20;
     node.openStorage();
     long pendingClock = node.clock.incrementAndGet();
@@ -275,16 +298,6 @@ class RecoveryTest extends SingleNodeFixture {
       entries.forEach(node::installEntry);
     }
     TestNode.waitUntil(() -> countTableFiles() > 1);
-    node.restartStorage();
-    assertThat(getState().pendingEntries()).hasSize(1);
-    String digest = node.computeDigest();
-
-    node.saveEntries(List.of());
-    TestNode.waitUntil(() -> node.getFigure("log_bytes") <= 1 << 20);
-    node.restartStorage();
-
-    assertThat(getState().diskComplete()).isTrue();
-    assertThat(node.computeDigest()).isEqualTo(digest).startsWith("4000:");
   }
 
   @Test

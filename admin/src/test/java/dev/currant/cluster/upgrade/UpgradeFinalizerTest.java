@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.currant.cluster.init.ClusterInitializer;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The topology file lacks the read replica, which only the nodes know. */
 final class UpgradeFinalizerTest {
@@ -30,6 +33,7 @@ final class UpgradeFinalizerTest {
   private static final LevelReport OLD_RELEASE = new LevelReport(1, 1, 1);
   private static final LevelReport NEW_RELEASE = new LevelReport(1, 1, 2);
   private static final LevelReport FINALIZED = new LevelReport(2, 2, 2);
+  private static final String CREATION_ERROR = "ERR a mock node creates no shard";
 
   private final List<ServerSocket> listeners = new ArrayList<>();
 
@@ -104,6 +108,21 @@ final class UpgradeFinalizerTest {
     assertThat(reports.values()).containsOnly(FINALIZED);
   }
 
+  /** An expected failure of bug 1644: the members should keep the levels of NEW_RELEASE. */
+  @Test
+  void knownIssueForcedInitOfTheOnlyShardFinalizesTheUpgrade(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("topology.json");
+    TopologyFile.writeTopology(topology, file);
+    ClusterInitializer initializer = new ClusterInitializer(file, ClientCredentials.NONE, _ -> {});
+
+    assertThatIOException()
+        .isThrownBy(() -> initializer.forceShard(0))
+        .withMessageContaining(CREATION_ERROR);
+
+    assertThat(reports.values()).containsOnly(FINALIZED);
+  }
+
   private UpgradeFinalizer.Result finalizeUpgrade() throws IOException {
     return new UpgradeFinalizer(fileTopology, ClientCredentials.NONE)
         .refreshTopology()
@@ -149,6 +168,9 @@ final class UpgradeFinalizerTest {
     if (command.getFirst().equals("MERGETOPOLOGY")) {
       String text = TopologyFile.formatTopology(topology);
       return "$" + text.length() + "\r\n" + text;
+    }
+    if (command.getFirst().equals("INITSHARD")) {
+      return command.getLast().equals("STATUS") ? "+EMPTY" : "-" + CREATION_ERROR;
     }
     int currentLevel = Integer.parseInt(command.get(3));
     if (reports.values().stream().anyMatch(report -> report.storedLevel() < currentLevel)) {

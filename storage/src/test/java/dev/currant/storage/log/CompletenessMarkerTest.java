@@ -31,6 +31,12 @@ class CompletenessMarkerTest {
     }
   }
 
+  /** An expected failure of bug 1747: an NTP step that moves btime by 1 s should keep the proof. */
+  @Test
+  void knownIssueProofEndsWithTheSmallestStepOfTheWallClock() throws IOException {
+    proofEndsWithAStepOfTheWallClock(/* laterBootSeconds= */ 1001, /* expectedClock= */ 0);
+  }
+
   @ParameterizedTest
   @CsvSource({"diskseq, 9, 7", "diskseq, 10, 0", "../diskseq, 10, 0"})
   void proofEndsWhenTheDiskIsAttachedAgain(String fileName, String laterNumber, long expectedClock)
