@@ -73,9 +73,13 @@ public final class GlobPattern {
     boolean contained = false;
     int index = negated ? start + 1 : start;
     for (; index < pattern.length && pattern[index] != ']'; index++) {
+      boolean isEscaped = pattern[index] == '\\';
       index = skipEscape(pattern, index);
       int first = pattern[index] & 0xff;
-      if (index + 2 < pattern.length && pattern[index + 1] == '-' && pattern[index + 2] != ']') {
+      if (!isEscaped
+          && index + 2 < pattern.length
+          && pattern[index + 1] == '-'
+          && pattern[index + 2] != ']') {
         index += 2;
       }
       int last = pattern[index] & 0xff;

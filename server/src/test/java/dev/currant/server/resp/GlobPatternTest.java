@@ -17,4 +17,11 @@ final class GlobPatternTest {
     assertThat(GlobPattern.matchesPattern(pattern.getBytes(UTF_8), text.getBytes(UTF_8)))
         .isEqualTo(expected);
   }
+
+  /** Bug 1720. */
+  @ParameterizedTest
+  @CsvSource({"a,true", "b,false", "-,true", "c,true"})
+  void escapedCharacterStartsNoRange(String text, boolean expected) {
+    patternMatchesAsExpected("[\\a-c]", text, expected);
+  }
 }
