@@ -155,11 +155,37 @@ class UnchangedUpdateOrderTest {
     assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
   }
 
+  /** An expected failure: see journal/bug-1661-rewrites-starve-compare-and-set.md. */
+  @Test
+  void knownIssueRewriteOfAMissingKeyFailsItsEarlierVersion() {
+    long version = shard.writeKey(0, /* value= */ null);
+    shard.killNode(2, /* downMillis= */ 10_000);
+    shard.runFor(1000);
+    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
+
+    assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
+  }
+
   /** Bug 1660. */
   @Test
   void pollingOvertakesNoWriteOfAFarVoter() {
+    assertThat(pollBesideFarWrites(/* roundTripMillis= */ 400))
+        .allSatisfy(request -> assertThat(request).isCompleted());
+  }
+
+  /** An expected failure: see journal/bug-1660-unchanged-updates-starve-far-writes.md. */
+  @Test
+  void knownIssuePollingWithAShortDeadlineOvertakesFarWrites() {
+    assertThat(pollBesideFarWrites(/* roundTripMillis= */ 500))
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .anySatisfy(
+            request ->
+                assertThat(request.exceptionNow()).hasMessageContaining("overtook the write"));
+  }
+
+  private static List<CompletableFuture<?>> pollBesideFarWrites(int roundTripMillis) {
     Scenario scenario = new Scenario(1, 3, 2);
-    scenario.setRoundTripsMillis(12, 400, 400);
+    scenario.setRoundTripsMillis(12, roundTripMillis, roundTripMillis);
     ScriptedCounter stock = new ScriptedCounter(new ScriptedShard(scenario));
     stock.shard().runFor(3000);
     stock.shard().awaitSuccess(stock.startSet(0, 0));
@@ -177,7 +203,7 @@ class UnchangedUpdateOrderTest {
     }
 
     stock.shard().runFor(2000);
-    assertThat(requests).allSatisfy(request -> assertThat(request).isCompleted());
+    return requests;
   }
 
   private void delayNextFlush(Fault fault, int nodeIndex) {
