@@ -25,6 +25,7 @@ While a shard has never purged, an update that finds a never-written key and is 
 It cannot tell `GETDEL` from `HDEL`, so it lists a key that is rightly missing too.
 
 **Cost.** The first skipped update of a never-written key takes as long as an applied one, and leaves a tombstone, until the shard's first purge. A backfill waits 1 s, reads every key once, and needs 25 bytes and the key per row in `--checkpoint-dir`.
+Three successive backfills of 500,000 rows into one node took 12.0, 18.1 and 18.5 s, against 5.0, 4.7 and 4.9 s with 0.3.0. The node and the tool shared 4 cores, the tool had only the first JIT tier, and the builds did not alternate. The check reads one batch of 250 keys at a time; several in flight were not tried.
 
 **What stays.** Backfills are exempt from reservations, so an update can be evaluated just before the row arrives, and commit after it. The check's wait covers that within the default deadline. An update that a fault delays for longer shows only in the migration's comparison.
 
