@@ -6,11 +6,14 @@
 
 **Cause.** A scan reads each overdue row through the gate. That confirms the expiry with W voters.
 
-**Fix.** A voter that reaches fewer than W voters, and holds no reservation, knows of no update that could extend a deadline (`Replica.isRenewalImpossible`). Its scans then treat a row past its deadline as expired. A read of the key itself still gets `DEADLINE`.
+**Fix.** A voter that reaches fewer than W voters, and holds no reservation that may extend a deadline, knows of no update that could extend a deadline (`Replica.isRenewalImpossible`). Its scans and its feed then treat a row past its deadline as expired. A read of the key itself still gets `DEADLINE`.
 
 Returning the row with its past deadline was the other option. A restore drops such a row, so the backup would be the same, but the Java client's scans would return expired values, and `SCAN` would still fail.
 
+The first fix left out the feed, which had just begun to read overdue rows too, so one expired key stopped it (bug 1701, found by a model that checked the fixes). The feed now returns its backlog. No pass is caught up until the tombstones are written.
+
 **What stays**, by reading. Such a scan is not ordered with later reads: if most wall clocks step back before the quorum returns, the omitted key can be read again.
+If keys keep expiring while a voter reaches no majority, the sweeper's own reservations can count as renewals, and scans still fail.
 At 3 of 4 or 4 of 5 voters, a renewal with an unknown outcome may be reserved only at other voters.
 
-**Test.** `ExpiredRowPageTest.scanOmitsAnExpiredKeyOfAShardWithoutAWriteQuorum`.
+**Test.** The last two tests of `ExpiredRowPageTest`.

@@ -8,6 +8,7 @@
 | --- | --- |
 | With the fixes of 1520, 1521 and 1548, in 3 of 6 runs | 28, 31 and 39 s |
 | The same, in the other three | 8.5 to 12.3 s |
+| With [the new design of expiry](expiry-design.md), one run on four cores | 6.1 s for the move |
 | 0.3.0, two runs | 10.1 and 10.2 s |
 
 In the slow runs, scans and `CHANGES` failed for over 20 s, because an expiry was not confirmed in time.

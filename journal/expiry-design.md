@@ -96,7 +96,9 @@ One run each, with three voters and the load on four shared vCPUs. The figures f
 For 1544, the sweeper also counts a rewrite as late only after two more round trips to the live quorum. It now writes each key once instead of twice.
 
 **Seeds.** The generator's seeds were altered to have 16 expiring keys each, and often a step of all wall clocks. Of 1,700 on earlier versions, 4 failed: two led to the fixes below, and two to corrections of the check.
-Of 1,100 on the final code, 2 failed. One is the last item under "What stays". In the other, 8% of the requests failed, as they do with that seed at feature level 2.
+Of 1,100 on the final code, 2 failed. One is the last item under "What stays". In the other, 8% of the requests failed, as they do with that seed at feature level 2. The default seeds 1 to 200 pass.
+
+**Faults on real nodes.** Under 200 expiring writes a second, two mirrors and repeated scans were compared with the deadlines: in one run with a reshard, and in one with two kills, a pause and a cut. No key was missing early or present late. Some requests failed during the faults and the move.
 
 Not measured: a million keys under a shard's peak reads with cores for each node, and the CPU time of announcements.
 

@@ -98,7 +98,7 @@ public final class ReplicaNode implements Replica {
     renewalImpossible =
         local.isVoting()
             && 1 + parts.peers.countReachableVoters(nowNanos) < local.config.writeQuorum()
-            && parts.replicator.voterRules.getReservationCount() == 0;
+            && !parts.replicator.voterRules.holdsRenewal();
     long nextReadNanos = parts.reads.pollReads(nowNanos);
     stepListener.run();
     parts.replicator.lossAgreement.pollAgreement(nowNanos);

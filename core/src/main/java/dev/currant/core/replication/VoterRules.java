@@ -118,6 +118,11 @@ public final class VoterRules {
     }
   }
 
+  /** Returns whether this voter holds a reservation whose result may extend a deadline. */
+  public boolean holdsRenewal() {
+    return reservations.streamRenewals().findAny().isPresent();
+  }
+
   public long getReservationCount() {
     return reservations.streamReservations().count();
   }

@@ -1,8 +1,6 @@
 package dev.currant.server.request;
 
-import dev.currant.core.api.Replica;
 import dev.currant.core.spi.Entry;
-import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
@@ -116,15 +114,6 @@ public final class ScanRequest extends ShardPageRequest {
   }
 
   private void removeExpiredRows(LocalReplicaView replica, Page page) {
-    Replica state = replica.instance().replica();
-    if (state.isRenewalImpossible()) {
-      // No tombstone can be written either, and the last copy of a shard must allow a backup.
-      long clock = state.getShardClock();
-      long leadMillis = state.getShardLeadMillis();
-      page.rows()
-          .replaceAll(
-              row -> row.getAttributes().isExpiredAt(clock, leadMillis) ? expireRow(row) : row);
-    }
     readOverdueRows(
         replica,
         page.rows(),
@@ -132,13 +121,6 @@ public final class ScanRequest extends ShardPageRequest {
           page.rows().removeIf(row -> !matchesType(row));
           completeLocalPage(replica, page);
         });
-  }
-
-  private static Entry expireRow(Entry entry) {
-    Row row = new Row();
-    row.copyFrom(entry);
-    row.markExpired();
-    return row.toEntry(entry.getKey());
   }
 
   private boolean matchesType(Entry row) {

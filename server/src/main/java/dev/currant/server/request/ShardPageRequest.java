@@ -1,8 +1,10 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.ReplyQueue;
@@ -119,6 +121,14 @@ abstract class ShardPageRequest extends BarrierReply {
 
   /** Runs {@code onRead} once {@link OverdueRowReads} has replaced the overdue {@code rows}. */
   final void readOverdueRows(LocalReplicaView replica, List<Entry> rows, Runnable onRead) {
+    Replica state = replica.instance().replica();
+    if (state.isRenewalImpossible()) {
+      // No tombstone can be written either, and the last copy of a shard must allow a backup.
+      long clock = state.getShardClock();
+      long leadMillis = state.getShardLeadMillis();
+      rows.replaceAll(
+          row -> row.getAttributes().isExpiredAt(clock, leadMillis) ? expireRow(row) : row);
+    }
     Runnable onSuccess =
         () -> {
           dispatcher.shard.mergeSessionClock(settings.token, replica);
@@ -129,6 +139,13 @@ abstract class ShardPageRequest extends BarrierReply {
         .startReads(
             replica.reader(),
             createGateOptions(deadlineNanos - dispatcher.getClock().getMonotonicNanos()));
+  }
+
+  private static Entry expireRow(Entry entry) {
+    Row row = new Row();
+    row.copyFrom(entry);
+    row.markExpired();
+    return row.toEntry(entry.getKey());
   }
 
   final void refuseSlot() {

@@ -78,6 +78,27 @@ final class ExpiredRowPageTest {
     }
   }
 
+  /** Bug 1701. */
+  @Test
+  void feedReturnsItsBacklogFromAShardWithoutAWriteQuorum() {
+    Scenario scenario = createScenario(2, 2);
+    scenario.faults.add(new Fault(FaultKind.CRASH, 4 * SECOND, 60 * SECOND, 1, 0, 0));
+    try (ScriptedServers servers = startServers(scenario)) {
+      RespConnection connection = servers.connectTo(0, 0);
+      String cursor = readPass(servers, connection, "NOW", new HashMap<>());
+      writeExpiringKeys(servers, connection, 1);
+      assertThat(execute(servers, connection, "SET", getKey(servers, 1), "1")).hasToString("OK");
+      servers.runUntilMillis(DEADLINE_MILLIS + 1000);
+
+      RespValue page = execute(servers, connection, "CHANGES", cursor);
+
+      assertThat(page.getElement(2).elements())
+          .extracting(row -> row.getElement(1).text())
+          .containsExactlyInAnyOrder(null, "1");
+      assertThat(page.getElement(1).parseNumber()).as("caught up").isZero();
+    }
+  }
+
   private static Scenario createScenario(int voterCount, int writeQuorum) {
     Scenario scenario = new Scenario(1, voterCount, writeQuorum);
     scenario.setRoundTripsMillis(12, 70, 62);
