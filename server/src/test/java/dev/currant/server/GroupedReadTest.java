@@ -44,10 +44,26 @@ final class GroupedReadTest {
       throws IOException {
     long initialResultCount = countResults(cluster, "a" + shard);
 
-    sellItem(cluster, cluster.findKey("item" + paddingBytes, shard), paddingBytes);
+    sellItem(cluster, cluster.findKey("item" + paddingBytes, shard), paddingBytes, "HVALS K");
 
     assertThat(countResults(cluster, "a" + shard) - initialResultCount)
         .isLessThanOrEqualTo(1 + maxResultCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 100000, HGET K stock",
+    "1, 100000, HMGET K missing stock stock",
+    "0, 0, CGET K DEADLINE 60000",
+    "1, 0, CGET K FALLBACK 5"
+  })
+  void readOfAFewFieldsOrWithOptionsJoinsItsGroup(int shard, int paddingBytes, String read)
+      throws IOException {
+    long initialResultCount = countResults(cluster, "a" + shard);
+
+    sellItem(cluster, cluster.findKey("selected" + paddingBytes, shard), paddingBytes, read);
+
+    assertThat(countResults(cluster, "a" + shard) - initialResultCount).isLessThan(10);
   }
 
   /** An expected failure: see journal/bug-1549-read-ends-update-group.md. */
@@ -55,7 +71,7 @@ final class GroupedReadTest {
   void knownIssueReadOfALargeRowEndsItsGroup() throws IOException {
     long initialResultCount = countResults(cluster, "a0");
 
-    sellItem(cluster, cluster.findKey("large", 0), /* paddingBytes= */ 100_000);
+    sellItem(cluster, cluster.findKey("large", 0), /* paddingBytes= */ 100_000, "HVALS K");
 
     assertThat(countResults(cluster, "a0") - initialResultCount).isGreaterThan(STOCK);
   }
@@ -66,7 +82,7 @@ final class GroupedReadTest {
       earlier.setSupportedLevel(FeatureLevel.RELEASE_0_3);
       earlier.startAllNodes();
 
-      sellItem(earlier, "item", /* paddingBytes= */ 0);
+      sellItem(earlier, "item", /* paddingBytes= */ 0, "HVALS K");
 
       assertThat(countResults(earlier, "a0")).isGreaterThan(STOCK);
     }
@@ -77,15 +93,15 @@ final class GroupedReadTest {
   void everyKindOfReadHasItsUsualReply(int shard) throws IOException {
     String key = cluster.findKey("counter", shard);
     String pipeline =
-        "INCR K,GET K,TTL K,MGET K other,HLEN K,EXPIRE K 900,TTL K,STRLEN K,SET K text,TYPE K,TTL K,"
-            + "GETDEL K,EXISTS K,TTL K,GET K,HSET K f v,HGETALL K,MGET K,HDEL K f,HLEN K\r\n";
+        "INCR K,GET K,TTL K,MGET K other,HGET K f,EXPIRE K 900,TTL K,STRLEN K,SET K text,TYPE K,TTL K,"
+            + "GETDEL K,EXISTS K,TTL K,GET K,HSET K f v,HGETALL K,MGET K,HEXISTS K g,HDEL K f,HGET K f,PERSIST K\r\n";
     try (TestClient client = cluster.connectTo("a0")) {
       client.sendText(pipeline.replace(" K", " " + key).replace(",", "\r\n"));
 
-      assertThat(client.readReplies(20).toString().replaceAll("WRONGTYPE[^,]*", "WRONGTYPE"))
+      assertThat(client.readReplies(22).toString().replaceAll("WRONGTYPE[^,]*", "WRONGTYPE"))
           .isEqualTo(
               "[1, 1, -1, [1, null], -WRONGTYPE, 1, 900, 1, OK, string, -1,"
-                  + " text, 0, -2, null, 1, [f, v], [null], 1, 0]");
+                  + " text, 0, -2, null, 1, [f, v], [null], 0, 1, null, 0]");
     }
   }
 
@@ -107,7 +123,8 @@ final class GroupedReadTest {
     }
   }
 
-  private static void sellItem(TestCluster shop, String key, int paddingBytes) throws IOException {
+  private static void sellItem(TestCluster shop, String key, int paddingBytes, String read)
+      throws IOException {
     try (TestClient client = shop.connectTo("a0")) {
       String padding = "p".repeat(paddingBytes);
       client.getList(
@@ -122,11 +139,14 @@ final class GroupedReadTest {
           "DEADLINE",
           "60000");
       String sale = encodeCommand("CINCRBY", key, "-1", "FIELD", "stock", "MIN", "0");
-      client.sendText((sale + encodeCommand("HGET", key, "stock")).repeat(SALE_COUNT));
+      client.sendText(
+          (sale + encodeCommand(read.replace(" K", " " + key).split(" ", -1))).repeat(SALE_COUNT));
 
       for (long stock = STOCK - 1; stock >= STOCK - SALE_COUNT; stock--) {
         assertThat("" + client.readReply()).startsWith(stock < 0 ? "-CONFLICT" : "[" + stock + ",");
-        assertThat(client.readReply()).isEqualTo("" + Math.max(0, stock));
+        // The stock is the first number in each kind of reply.
+        assertThat(("" + client.readReply()).replaceAll("^[^0-9]*([0-9]+)(?s).*", "$1"))
+            .isEqualTo("" + Math.max(0, stock));
       }
     }
   }

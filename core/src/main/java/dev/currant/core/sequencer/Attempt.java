@@ -32,7 +32,7 @@ final class Attempt {
   private boolean hasOutcome;
   private @Nullable ResultWindow chargedWindow;
   private int chargedBytes;
-  private int readBytes;
+  private long readBytes;
 
   Attempt(
       AttemptRecord record,
@@ -102,17 +102,14 @@ final class Attempt {
   }
 
   /**
-   * Charges {@code window} for the reply to {@code update}, if that is a read of {@code
-   * valueBytes}. Returns false if the group must end before it.
+   * Charges {@code window} for the reply to a read of {@code valueBytes}. Returns false if the
+   * group must end before it.
    */
-  boolean tryChargeRead(ResultWindow window, Update update, int valueBytes) {
-    if (!(update instanceof Update.Read)) {
-      return true;
-    }
+  boolean tryChargeRead(ResultWindow window, long valueBytes) {
     readBytes += valueBytes;
     return valueBytes <= MAX_READ_VALUE_BYTES
         && readBytes <= MAX_READ_BYTES
-        && tryRaiseCharge(window, chargedBytes + computeCost(valueBytes));
+        && tryRaiseCharge(window, chargedBytes + computeCost((int) valueBytes));
   }
 
   /** One copy is in the receipt, and one in the sender's stream. */

@@ -15,6 +15,7 @@ import dev.currant.core.wire.OutcomeRecord;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -99,23 +100,36 @@ final class BatchEvaluator {
     return evaluator.getStringBytes();
   }
 
-  /** Returns the replies of {@link #evaluateIfUnchanged} up to the first read without room. */
-  List<UpdateReply> chargeReads(Attempt attempt, List<UpdateReply> replies, ResultWindow window) {
-    int count = 0;
-    while (count < replies.size()
-        && attempt.tryChargeRead(window, attempt.updates.get(count), evaluator.getValueBytes())) {
-      count++;
+  /** Returns the replies to an attempt that needs no result, up to a read without room. */
+  List<UpdateReply> answerUnchanged(Attempt attempt, ResultWindow window) {
+    List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());
+    for (Update update : attempt.updates) {
+      if (!tryChargeRead(attempt, update, window)) {
+        break;
+      }
+      replies.add(Objects.requireNonNull(evaluator.evaluateIfUnchanged(update)));
     }
-    return replies.subList(0, count);
+    return replies;
   }
 
-  /** Returns the replies to {@code attempt}, or null if it needs a result. Applies nothing. */
+  private boolean tryChargeRead(Attempt attempt, Update update, ResultWindow window) {
+    return !(update instanceof Update.Read read)
+        || attempt.tryChargeRead(window, evaluator.measureRead(read));
+  }
+
+  /**
+   * Returns the replies to {@code attempt}, without those to reads, which are not charged yet, or
+   * null if it needs a result. Applies nothing.
+   */
   @Nullable List<UpdateReply> evaluateIfUnchanged(Attempt attempt) {
     if (attempt.isRetry() || attempt.isRewrite() || evaluator.isChanged()) {
       return null;
     }
     List<UpdateReply> replies = new ArrayList<>();
     for (Update update : attempt.updates) {
+      if (update instanceof Update.Read) {
+        continue;
+      }
       UpdateReply reply = evaluator.evaluateIfUnchanged(update);
       if (reply == null || requiresTombstone(update, reply)) {
         return null;
@@ -174,7 +188,7 @@ final class BatchEvaluator {
       }
       List<UpdateReply> replies = new ArrayList<>(attempt.updates.size());
       for (Update update : attempt.updates) {
-        if (!attempt.tryChargeRead(window, update, evaluator.getValueBytes())) {
+        if (!tryChargeRead(attempt, update, window)) {
           break;
         }
         replies.add(evaluator.applyUpdate(update, lastVersion + VERSION_STEP));

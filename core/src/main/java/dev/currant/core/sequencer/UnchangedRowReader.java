@@ -116,7 +116,7 @@ final class UnchangedRowReader {
           changeConsumer.accept(attempt);
         } else if (attempt.tryChargeReplies(window, evaluator.getStringBytes())) {
           attempt.sendReplies(
-              UpdateCodec.encodeReplies(evaluator.chargeReads(attempt, replies, window)),
+              UpdateCodec.encodeReplies(evaluator.answerUnchanged(attempt, window)),
               row.getVersion(),
               Times.DISTANT_PAST);
         }

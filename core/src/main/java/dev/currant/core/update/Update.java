@@ -159,11 +159,13 @@ public sealed interface Update {
    * Returns the row as the group's earlier updates have left it. The reply's number is the time to
    * live in milliseconds, or 0 without a deadline. It is never the first of a group. The sequencer
    * may end the group before it, and then sends fewer replies. Needs feature level 3.
+   *
+   * @param fieldNames unless empty, the value has only these fields of a hash, and none of a string
    */
-  record Read() implements Update {
+  record Read(List<byte[]> fieldNames) implements Update {
     @Override
     public int getSizeBytes() {
-      return OVERHEAD_BYTES;
+      return OVERHEAD_BYTES + fieldNames.stream().mapToInt(Update::measureArray).sum();
     }
   }
 

@@ -131,7 +131,10 @@ public final class UpdateCodec {
         buffer.put(DELETE_FIELDS);
         putArrays(deleteFields.names());
       }
-      case Update.Read _ -> buffer.put(READ);
+      case Update.Read read -> {
+        buffer.put(READ);
+        putArrays(read.fieldNames());
+      }
       case Update.Store store -> {
         KeyAttributes attributes = store.attributes();
         buffer.put(STORE);
@@ -172,7 +175,7 @@ public final class UpdateCodec {
               getArray(),
               new KeyAttributes(KEY_TYPES.get(buffer.get()), buffer.getLong(), buffer.getLong()),
               buffer.getLong());
-      case READ -> new Update.Read();
+      case READ -> new Update.Read(getList(this::getArray));
       default -> throw new IllegalArgumentException("unknown update type " + type);
     };
   }

@@ -116,9 +116,12 @@ public final class UpdateEvaluator {
     return value == null || isHash ? 0 : value.length;
   }
 
-  /** Returns the length of the value that {@link Update.Read} would return now. */
-  public int getValueBytes() {
-    return fields != null ? fields.getSizeBytes() : value == null ? 0 : value.length;
+  /** Returns an upper bound of the length of the value that {@code read} would return now. */
+  public long measureRead(Update.Read read) {
+    if (read.fieldNames().isEmpty()) {
+      return fields != null ? fields.getSizeBytes() : value == null ? 0 : value.length;
+    }
+    return isHash ? read.fieldNames().stream().mapToLong(getFields()::measureField).sum() : 0;
   }
 
   public KeyState getState() {
@@ -155,7 +158,7 @@ public final class UpdateEvaluator {
       case Update.SetFields setFields -> decideSetFields(setFields);
       case Update.DeleteFields deleteFields -> decideDeleteFields(deleteFields.names());
       case Update.Store store -> decideStore(store);
-      case Update.Read _ -> decideRead();
+      case Update.Read read -> decideRead(read.fieldNames());
     };
   }
 
@@ -213,15 +216,33 @@ public final class UpdateEvaluator {
         });
   }
 
-  private Decision decideRead() {
+  private Decision decideRead(List<byte[]> fieldNames) {
+    long ttlMillis = deadlineMillis == NO_DEADLINE ? 0 : deadlineMillis - unixMillis;
+    Status status = isHash ? Status.READ_HASH : Status.READ_STRING;
+    byte[] readValue = fieldNames.isEmpty() || !hasValue() ? mergeFields() : copyFields(fieldNames);
+    return new Decision(new UpdateReply(version, status, ttlMillis, readValue), null);
+  }
+
+  /** Returns the value. The next read shares that array, or merges only the changes since. */
+  private byte @Nullable [] mergeFields() {
     if (fields != null) {
-      // The next read then shares this array, or merges only the changes since.
       value = fields.encodeHash();
       fields = null;
     }
-    long ttlMillis = deadlineMillis == NO_DEADLINE ? 0 : deadlineMillis - unixMillis;
-    Status status = isHash ? Status.READ_HASH : Status.READ_STRING;
-    return new Decision(new UpdateReply(version, status, ttlMillis, value), null);
+    return value;
+  }
+
+  private byte[] copyFields(List<byte[]> names) {
+    SortedMap<byte[], byte[]> selected = HashCodec.createFieldMap();
+    for (byte[] name : names) {
+      ByteBuffer found = isHash ? getFields().findValue(name) : null;
+      if (found != null && !selected.containsKey(name)) {
+        byte[] copy = new byte[found.remaining()];
+        found.get(copy);
+        selected.put(name, copy);
+      }
+    }
+    return HashCodec.encodeFields(selected);
   }
 
   private Decision decideExpire(Update.Expire update) {

@@ -166,7 +166,7 @@ class UpdateEvaluatorTest {
             new Update.Increment(encodeText("stock"), -1, 0, 7),
             new Update.Expire(expiry, Update.Expire.IF_EARLIER, true),
             createFieldWrite("a", 3),
-            new Update.Read(),
+            new Update.Read(List.of(encodeText("a"))),
             new Update.Store(
                 encodeText("row"), KeyAttributes.parseText("deadline=5 sequence=6"), 7),
             new Update.DeleteFields(List.of(encodeText("a"), encodeText("b"))));

@@ -52,6 +52,11 @@ public final class ReadQuery {
     return copy;
   }
 
+  /** Returns the only fields that the reply shows, or none if it needs the whole row. */
+  List<byte[]> getFieldNames() {
+    return fieldNames;
+  }
+
   long getSizeBytes() {
     long sizeBytes = 0;
     for (int index = 0; index < fieldNames.size(); index++) {

@@ -3,6 +3,8 @@ package dev.currant.server.request;
 import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Row;
+import dev.currant.core.update.Update;
+import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.io.ReplyQueue;
@@ -97,12 +99,20 @@ public final class ReadRequest extends KeyRequest {
 
   /** Returns whether {@link Outcome#createGroupedRead} has all that the reply needs. */
   boolean canJoinUpdateGroup() {
-    return !(settings.explicitDeadline
-            || settings.usesLeases
-            || settings.requestsMetadata
-            || settings.repliesWithAttributes()
-            || settings.options.hasFallback())
+    return !(settings.usesLeases || settings.requestsMetadata || settings.repliesWithAttributes())
         && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4);
+  }
+
+  /** Returns the outcome of {@code read}, whose own deadline did not limit its group. */
+  Outcome createGroupedOutcome(Operation read, UpdateReply reply) {
+    return settings.explicitDeadline
+            && read.deadlineNanos - dispatcher.getClock().getMonotonicNanos() <= 0
+        ? Outcome.createFailure(ErrorCode.DEADLINE, Operation.EXPIRED_IN_QUEUE)
+        : Outcome.createGroupedRead(reply);
+  }
+
+  Update convertToUpdate() {
+    return new Update.Read(query.getFieldNames());
   }
 
   /** Only a read that has joined a group has a deadline like a write's. */

@@ -24,8 +24,6 @@ public final class UpdateGroup {
    */
   final SessionToken replyToken;
 
-  private static final Update READ = new Update.Read();
-
   private final Operation first;
   private final List<Operation> members = new ArrayList<>(1);
   private final List<Update> updates = new ArrayList<>(1);
@@ -88,7 +86,7 @@ public final class UpdateGroup {
   boolean acceptsRead(Operation operation) {
     return operation.request instanceof ReadRequest read
         && read.canJoinUpdateGroup()
-        && hasCompatibleSettings(read.settings);
+        && hasCompatibleRoute(read.settings);
   }
 
   /**
@@ -104,13 +102,14 @@ public final class UpdateGroup {
       return false;
     }
     List<Update> added = convertToUpdates(next);
+    long readBytes =
+        precedingReads.stream().mapToLong(read -> measureUpdates(convertToUpdates(read))).sum();
     if (updates.size() + precedingReads.size() + added.size() > MAX_UPDATE_COUNT
-        || sizeBytes + precedingReads.size() * READ.getSizeBytes() + measureUpdates(added)
-            > Limits.MAX_UPDATE_BYTES) {
+        || sizeBytes + readBytes + measureUpdates(added) > Limits.MAX_UPDATE_BYTES) {
       return false;
     }
 
-    precedingReads.forEach(read -> addMember(read, List.of(READ)));
+    precedingReads.forEach(read -> addMember(read, convertToUpdates(read)));
     addMember(next, added);
     next.running = true;
     next.cancelWaitTimer();
@@ -120,12 +119,12 @@ public final class UpdateGroup {
     return true;
   }
 
-  /** Starts the members' deadlines, and gives the first member the earliest one. */
+  /** Starts the members' deadlines, and gives the first member the earliest of a write. */
   void startDeadlines(long nowNanos) {
     for (Operation member : members) {
       member.startDeadline(nowNanos);
       member.request.beginWait(member, WaitReason.REPLICATION, nowNanos);
-      if (member.deadlineNanos - first.deadlineNanos < 0) {
+      if (member.write && member.deadlineNanos - first.deadlineNanos < 0) {
         first.deadlineNanos = member.deadlineNanos;
       }
     }
@@ -164,9 +163,9 @@ public final class UpdateGroup {
         member.request.settings.token.mergeToken(replyToken);
         finishMember(
             member,
-            member.write
-                ? Outcome.createUpdate(replies.subList(replyIndex, endIndex))
-                : Outcome.createGroupedRead(replies.get(replyIndex)));
+            member.request instanceof ReadRequest read
+                ? read.createGroupedOutcome(member, replies.get(replyIndex))
+                : Outcome.createUpdate(replies.subList(replyIndex, endIndex)));
         replyIndex = endIndex;
       } else {
         member.running = false;
@@ -193,18 +192,22 @@ public final class UpdateGroup {
     return member.updates == null ? 1 : member.updates.size();
   }
 
-  /** A request id names exactly its own updates, and a bulk write has its own rules. */
   private boolean hasCompatibleSettings(RequestSettings other) {
+    long timeoutNanos = first.request.settings.options.timeoutNanos;
+    return hasCompatibleRoute(other)
+        && Math.abs(other.options.timeoutNanos - timeoutNanos) <= timeoutNanos / 2;
+  }
+
+  /** A request id names exactly its own updates, and a bulk write has its own rules. */
+  private boolean hasCompatibleRoute(RequestSettings other) {
     RequestSettings settings = first.request.settings;
-    long timeoutNanos = settings.options.timeoutNanos;
     return settings.options.requestId == 0
         && other.options.requestId == 0
         && !other.options.bulk
         && !other.options.backfill
         && other.local == settings.local
         && other.senderEpoch == settings.senderEpoch
-        && other.stallCount == settings.stallCount
-        && Math.abs(other.options.timeoutNanos - timeoutNanos) <= timeoutNanos / 2;
+        && other.stallCount == settings.stallCount;
   }
 
   private void addMember(Operation member, List<Update> added) {
@@ -214,11 +217,18 @@ public final class UpdateGroup {
   }
 
   /** A plain write between updates would otherwise split their group, and cost two more waits. */
-  private static List<Update> convertToUpdates(Operation write) {
-    return write.updates != null
-        ? write.updates
+  private static List<Update> convertToUpdates(Operation member) {
+    if (member.request instanceof ReadRequest read) {
+      return List.of(read.convertToUpdate());
+    }
+    return member.updates != null
+        ? member.updates
         : List.of(
             new Update.Replace(
-                write.value, Update.Condition.ALWAYS, null, false, write.request.settings.expiry));
+                member.value,
+                Update.Condition.ALWAYS,
+                null,
+                false,
+                member.request.settings.expiry));
   }
 }
