@@ -31,7 +31,7 @@ A voter sent up to 50,000 attempts at once. An attempt in flight at its deadline
 - An initial window of 1,024 refused 15 to 37% of a burst of 5,000 keys, which 0.3.0 completes. One of 2,560 gave `UNKNOWN` at the onset of an overload from three voters. Now it is 2,560, but a queue cuts it to 1.5 times the attempts in flight at once.
 
 ## What stays
-Real nodes were measured only on four cores of a busy machine, shared by three voters, the link emulator and the load. They served 15,000 to 20,000 updates/s. At 30,000 and 60,000 offered, in runs of 8 s with the last three variants:
+Real nodes were measured only on four cores of a busy machine, shared by three voters, the link emulator and the load. They served 15,000 to 20,000 updates/s. At 30,000 and 60,000 offered, in runs of 8 s with initial windows of 1,024 and of 2,560, before the last change above:
 
 - Goodput was 2,600 to 9,700/s. In one profile, each I/O thread took 40% of a core for requests that were mostly refused, the JIT compiler 24%, and the replica thread only 20%.
 - `UNKNOWN` was 0 to 7.5% of the replies, against 55% before, and highest in a process's first overload.

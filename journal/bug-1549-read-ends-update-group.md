@@ -11,9 +11,9 @@ A read must see the connection's earlier updates of its key, and none of the lat
 ## Fix
 From feature level 3 on, a read between two writes of a group joins it as `Update.Read`. The sequencer returns the row as it is at that point. Reads behind the last write stay local.
 
-- Each such read is a copy of the row. The sequencer ends the group before a read of over 64 KiB, after 1 MiB of reads, or when its [window](bug-1540-update-replies-exhaust-heap.md) is full. It then sends fewer replies, and the node starts the remaining commands again. A retry gets the same replies from the receipt.
+- Each such read is a copy of the row, or of the fields that it names. The sequencer ends the group before a read of over 64 KiB, after 1 MiB of reads, or when its [window](bug-1540-update-replies-exhaust-heap.md) is full. It then sends fewer replies, and the node starts the remaining commands again. A retry gets the same replies from the receipt.
 - If the group did nothing, its reads run as usual. If its outcome is unknown, they get `UNAVAILABLE`, since they could otherwise see later updates.
-- Reads with `DEADLINE`, `FALLBACK`, leases or attributes join no group.
+- Reads with leases or attributes join no group. The first version also excluded `DEADLINE` and `FALLBACK`, and copied the whole hash for `HGET`. A model tester showed that the backlog remained in all three cases (bug 1662). The price is that a read with `FALLBACK` can now fail, between two updates that get `UNKNOWN`.
 - `PipelineWindow` judges a grouped read like an update. Before that, a hash of 2 kB at 1,000 sales/s had a p50 of 2.3 s, because the window shrank.
 
 ## Rejected, by reasoning
@@ -32,7 +32,7 @@ One connection sends `CINCRBY`, `HGETALL` of that item and an unrelated `GET` fo
 | c | 200 | 10 kB | 290 ms | 450 ms |
 
 ## What stays
-A read of a row above 64 KiB, and a `DEL`, still end a group. Plain `SET`s that alternate with reads form none. Such a key gets one write per round, and the connection's backlog is bounded only by its window.
+A read of a whole row above 64 KiB, and a `DEL`, still end a group. Plain `SET`s that alternate with reads form none. Such a key gets one write per round, and the connection's backlog is bounded only by its window.
 
 ## Tests
 `GroupedReadTest`. Its `knownIssueReadOfALargeRowEndsItsGroup` is an expected failure. The seeds that send updates through the real servers mix reads into their pipelines.
