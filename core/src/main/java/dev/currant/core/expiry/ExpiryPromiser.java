@@ -14,17 +14,28 @@ import java.util.List;
 
 /**
  * Makes this voter's promises, and logs a <em>limit</em> that they never pass, with which a restart
- * restores the {@link ExpiryBound}. Owned by the replica thread.
+ * restores the {@code ExpiryBound}. Owned by the replica thread.
  */
 public final class ExpiryPromiser {
   /** An unchanged limit is logged again after this time, so that it retains little of the log. */
   private static final long LOG_INTERVAL_NANOS = HybridClock.RESERVATION_NANOS / 8;
+
+  /** Covers the peers' queued packets, and the adjustment of the deadline clock to new ones. */
+  private static final long SETTLING_NANOS = 200 * Times.MILLISECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
 
   /** Since when the bound has run ahead of every watermark, or the distant future. */
   private long activeSinceNanos = Times.DISTANT_FUTURE;
+
+  private long lastCheckNanos = Times.DISTANT_PAST;
+
+  /** When this voter last may have missed a step of the wall clocks. */
+  private long outageEndNanos;
+
+  /** The last time at which the peers had answered no packet from after that outage. */
+  private long unconfirmedNanos;
 
   private long promisedClock;
   private long loggedLimit;
@@ -53,7 +64,7 @@ public final class ExpiryPromiser {
    * bound only once the watermarks with a lower bound have ended.
    */
   public ExpiryPromise extendPromise(long safeUntilNanos, long nowNanos) {
-    if (!followsWallClocks(nowNanos)) {
+    if (!checkWallClocks(nowNanos)) {
       activeSinceNanos = Times.DISTANT_FUTURE;
     } else {
       activeSinceNanos = Math.min(activeSinceNanos, nowNanos);
@@ -88,6 +99,25 @@ public final class ExpiryPromiser {
   /** Call it once the batch of the last {@link #logLimit} is durable. */
   public void recordDurableBatch() {
     durableLimit = loggedLimit;
+  }
+
+  /**
+   * Returns whether the shard's time is the Unix time by the peers' word from after the last pause
+   * or cut. Until then, the bound could jump over a step back that this voter has missed.
+   */
+  private boolean checkWallClocks(long nowNanos) {
+    long maxIntervalNanos =
+        SETTLING_NANOS + local.config.heartbeatNanos() + local.config.idlePolicy().heartbeatNanos();
+    boolean isInOutage =
+        !followsWallClocks(nowNanos) || nowNanos > lastCheckNanos + maxIntervalNanos;
+    lastCheckNanos = nowNanos;
+    if (isInOutage) {
+      outageEndNanos = nowNanos;
+    }
+    if (isInOutage || peers.getQuorumEchoNanos() < outageEndNanos) {
+      unconfirmedNanos = nowNanos;
+    }
+    return nowNanos - unconfirmedNanos > SETTLING_NANOS;
   }
 
   /** A voter that hears no majority may have missed a step of the wall clocks. */

@@ -4,8 +4,6 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.due.RecentInstalls;
 import dev.currant.core.due.RecentVersions;
-import dev.currant.core.expiry.AnnouncedRenewals;
-import dev.currant.core.expiry.ExpiryBound;
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.FinalDeadlines;
 import dev.currant.core.move.LocalSlots;

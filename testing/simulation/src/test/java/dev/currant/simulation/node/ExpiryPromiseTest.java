@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys expire by the voters' promises, over links of 12, 70 and 62 ms. */
@@ -184,6 +185,41 @@ class ExpiryPromiseTest {
     assertThat(counter.readValue(2)).isEqualTo(5);
     shard.runFor(600);
     assertThat(counter.readValue(2)).isZero();
+  }
+
+  /** Bug 1750. The result depends on the order of the first packets, so the length varies. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 4000",
+    "true, 4003",
+    "true, 4007",
+    "false, 4000",
+    "false, 4003",
+    "false, 4007"
+  })
+  void voterThatMissedAStepBackExpiresNoKeyEarlyWhenItReturns(boolean isCut, long outageMillis) {
+    startShard();
+    if (isCut) {
+      cutLinks(/* nodeIndex= */ 2, /* isCut= */ true);
+    } else {
+      shard.pauseReplicaThread(2, outageMillis);
+    }
+    long endClock = shard.getReplica(0).getShardClock() + outageMillis * MILLISECOND;
+    shard.runFor(1000);
+    stepWallClocks(-4 * SECOND);
+    shard.runFor(200);
+    counter.setWithTtl(5, 6000);
+    shard.runUntil(() -> shard.getReplica(0).getShardClock() >= endClock);
+    cutLinks(/* nodeIndex= */ 2, /* isCut= */ false);
+
+    shard.runFor(1500);
+
+    assertThat(counter.readValue(0)).isEqualTo(5);
+  }
+
+  private void cutLinks(int nodeIndex, boolean isCut) {
+    shard.changeLinksFrom(nodeIndex, link -> link.cutCount = isCut ? 1 : 0);
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount = isCut ? 1 : 0);
   }
 
   /** Bug 1303. The watermarks still cover the time that the node's clock has lost. */

@@ -1,4 +1,4 @@
-package dev.currant.core.expiry;
+package dev.currant.core.peer;
 
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.LocalSlots;

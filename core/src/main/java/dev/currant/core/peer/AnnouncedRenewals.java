@@ -1,7 +1,5 @@
-package dev.currant.core.expiry;
+package dev.currant.core.peer;
 
-import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.RowLookup;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import java.nio.ByteBuffer;
