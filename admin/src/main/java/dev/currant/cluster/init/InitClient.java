@@ -2,6 +2,7 @@ package dev.currant.cluster.init;
 
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
+import dev.currant.cluster.status.PlaintextPasswordException;
 import dev.currant.server.config.Topology;
 import dev.currant.server.membership.InitAction;
 import dev.currant.server.membership.InitState;
@@ -67,6 +68,8 @@ public record InitClient(String clusterId, ClientCredentials credentials) {
           .map(state -> new Reply(state, ""))
           .findAny()
           .orElse(new Reply(null, line.replaceFirst("^-", "").replaceAll("\\p{Cc}", "?")));
+    } catch (PlaintextPasswordException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
     } catch (IOException exception) {
       return new Reply(null, String.valueOf(exception.getMessage()));
     }

@@ -67,7 +67,11 @@ public record ClientCredentials(
   public Socket openSocket(Address address, int timeoutMillis) throws IOException {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
     if (passwordSupplier != null && tlsTrust == null && !allowsPlaintextPassword) {
-      PlaintextPasswords.requireLoopback(resolved);
+      try {
+        PlaintextPasswords.requireLoopback(resolved);
+      } catch (IOException exception) {
+        throw resolved.isUnresolved() ? exception : new PlaintextPasswordException(exception);
+      }
     }
     Socket socket = new Socket();
     try {
