@@ -55,7 +55,7 @@ final class PacketSender {
     Arrays.fill(lastReports, new HoldReport(0, 0, 0, 0, false));
   }
 
-  /** Returns whether the packets to any member are queued or dropped. Thread-safe. */
+  /** Returns whether the packets to any member are queued. Thread-safe. */
   boolean hasCongestedLink() {
     return local.getNowNanos() < congestionEndNanos;
   }

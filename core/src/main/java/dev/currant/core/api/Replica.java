@@ -116,8 +116,8 @@ public interface Replica {
   boolean isIsolated();
 
   /**
-   * Returns whether the packets to a member meet a lasting queue or a rise of their loss. Bulk
-   * transfers should then slow down. Thread-safe.
+   * Returns whether the packets to a member meet a lasting queue, or it reports one. Bulk transfers
+   * should then slow down. Thread-safe.
    */
   boolean hasCongestedLink();
 

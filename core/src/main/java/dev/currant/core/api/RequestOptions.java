@@ -122,6 +122,12 @@ public final class RequestOptions {
   /** See {@link Row#clientId}. Reads only. */
   public long clientId;
 
+  /**
+   * Whether a cache miss waits for the disk beyond its timeout. That slows a pipeline down, whose
+   * client rarely handles errors. Reads only.
+   */
+  public boolean awaitsSlowDisk;
+
   /** Returns whether the read must include every row that is settled at another copy. */
   public boolean includesSettledRows() {
     return tokenless || awaitsSettledEntries;
@@ -189,6 +195,7 @@ public final class RequestOptions {
     copy.reservedStamp = reservedStamp;
     copy.maxValueBytes = maxValueBytes;
     copy.clientId = clientId;
+    copy.awaitsSlowDisk = awaitsSlowDisk;
     return copy;
   }
 }

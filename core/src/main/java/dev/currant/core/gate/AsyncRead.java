@@ -268,7 +268,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     context.readRow(
         key,
         result.row,
-        deadlineNanos,
+        options.awaitsSlowDisk ? Times.DISTANT_FUTURE : deadlineNanos,
         row -> {
           result.row = row;
           newestVersion = row.version;

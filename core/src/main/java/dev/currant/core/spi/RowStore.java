@@ -59,9 +59,8 @@ public interface RowStore {
   }
 
   /**
-   * As the other overloads, but the store may also refuse a load that is still queued after half of
-   * {@code timeoutNanos}. Loads with a positive {@link Row#clientId} are refused first in an
-   * overload.
+   * As the other overloads, but the store may also refuse a load that could not end within {@code
+   * timeoutNanos}. Loads with a positive {@link Row#clientId} are refused first in an overload.
    */
   default void loadRow(
       byte[] key, Row target, long timeoutNanos, Consumer<@Nullable Row> callback) {

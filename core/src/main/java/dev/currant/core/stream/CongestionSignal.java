@@ -5,8 +5,8 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import dev.currant.core.time.Times;
 
 /**
- * Tells bulk transfers over TCP that one link's packets are queued or dropped, early enough to keep
- * the watermarks on time. Owned by the replica thread.
+ * Tells bulk transfers over TCP that one link's packets are queued, early enough to keep the
+ * watermarks on time. Owned by the replica thread.
  */
 final class CongestionSignal {
   private static final long MAX_QUEUE_NANOS = 4 * MILLISECOND;
@@ -17,12 +17,13 @@ final class CongestionSignal {
   /** Longer than the idle heartbeat interval, so that a lasting queue gives a continuous signal. */
   private static final long QUEUE_SIGNAL_NANOS = 30 * MILLISECOND;
 
-  private static final long LOSS_SIGNAL_NANOS = 100 * MILLISECOND;
+  /** Jitter changes the delay from packet to packet, whereas a queue changes it slowly. */
+  private static final int JITTER_FACTOR = 4;
 
-  // Independent loss at its average rate almost never exceeds both of these.
-  private static final int MAX_LOSS_TO_AVERAGE_RATIO = 3;
-  private static final int MAX_EXCESS_LOST_COUNT = 4;
+  private static final int JITTER_SAMPLE_COUNT = 64;
 
+  private long lastQueueNanos;
+  private long jitterNanos;
   private long queueStartNanos = Times.DISTANT_FUTURE;
   private long endNanos = Times.DISTANT_PAST;
 
@@ -32,8 +33,12 @@ final class CongestionSignal {
   }
 
   void recordQueue(long queueNanos, long nowNanos) {
+    jitterNanos += (Math.abs(queueNanos - lastQueueNanos) - jitterNanos) / JITTER_SAMPLE_COUNT;
+    lastQueueNanos = queueNanos;
     queueStartNanos =
-        queueNanos > MAX_QUEUE_NANOS ? Math.min(queueStartNanos, nowNanos) : Times.DISTANT_FUTURE;
+        queueNanos > MAX_QUEUE_NANOS + JITTER_FACTOR * jitterNanos
+            ? Math.min(queueStartNanos, nowNanos)
+            : Times.DISTANT_FUTURE;
     if (nowNanos - queueStartNanos >= MIN_QUEUE_DURATION_NANOS) {
       recordLastingQueue(nowNanos);
     }
@@ -41,12 +46,5 @@ final class CongestionSignal {
 
   void recordLastingQueue(long nowNanos) {
     endNanos = Math.max(endNanos, nowNanos + QUEUE_SIGNAL_NANOS);
-  }
-
-  /** A rate limit without a queue shows only as a rise of the loss. */
-  void recordLoss(long lostCount, double expectedLostCount, long nowNanos) {
-    if (lostCount > MAX_LOSS_TO_AVERAGE_RATIO * expectedLostCount + MAX_EXCESS_LOST_COUNT) {
-      endNanos = nowNanos + LOSS_SIGNAL_NANOS;
-    }
   }
 }

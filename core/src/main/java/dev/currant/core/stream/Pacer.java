@@ -220,8 +220,6 @@ public final class Pacer {
     if (elapsedNanos < SECOND + roundTripNanos) {
       long receivedCount = status.receivedPacketCount() - intervalStartReceivedCount;
       double loss = 1 - (double) receivedCount / packetCount;
-      congestion.recordLoss(
-          packetCount - receivedCount, Math.max(0, averageLoss) * packetCount, nowNanos);
       double weight = Math.min(1, packetCount / LOSS_MEMORY_PACKETS);
       averageLoss += weight * (Math.clamp(loss, -CONGESTION_LOSS, CONGESTION_LOSS) - averageLoss);
       adjustLink(loss, status.hasReads(), (double) elapsedNanos / SECOND, nowNanos);

@@ -12,9 +12,7 @@ import org.junit.jupiter.api.Test;
 class CongestionSignalTest {
   private static final long BASE_TRANSIT_NANOS = 60 * MILLISECOND;
 
-  private final Random random = new Random(1);
-  private final LinkSimulation link = new LinkSimulation(random, FeatureLevel.NEWEST);
-  private final Pacer pacer = link.pacer;
+  private final Pacer pacer = new Pacer(FeatureLevel.createFixed(FeatureLevel.NEWEST));
 
   @Test
   void lastingQueueIsCongestionUntilItDrains() {
@@ -36,17 +34,16 @@ class CongestionSignalTest {
     assertThat(pacer.getCongestionEndNanos()).isNegative();
   }
 
+  /** Bug 1700. */
   @Test
-  void onlyARiseOfTheLossIsCongestion() {
-    link.lossModel = _ -> random.nextDouble() < 0.01;
-    link.measureLateShare(5_000, 5);
-    long settledEndNanos = pacer.getCongestionEndNanos();
-    link.measureLateShare(5_000, 30);
-    assertThat(pacer.getCongestionEndNanos()).isEqualTo(settledEndNanos);
+  void jitterIsNoCongestion() {
+    Random random = new Random(1);
+    for (long nowNanos = 0; nowNanos < 60 * SECOND; nowNanos += 2 * MILLISECOND) {
+      long jitterNanos = random.nextLong(20 * MILLISECOND) + random.nextLong(20 * MILLISECOND);
+      pacer.recordTransit(BASE_TRANSIT_NANOS + jitterNanos, nowNanos);
+    }
 
-    link.lossModel = _ -> random.nextDouble() < 0.1;
-    link.measureLateShare(5_000, 1);
-    assertThat(pacer.getCongestionEndNanos()).isGreaterThan(36 * SECOND);
+    assertThat(pacer.getCongestionEndNanos()).isLessThan(SECOND);
   }
 
   private void recordTransits(long transitNanos, long startNanos, long endNanos) {

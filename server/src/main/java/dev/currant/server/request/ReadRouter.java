@@ -76,6 +76,7 @@ public final class ReadRouter {
     // The voter may not notice a takeover. So that returns only settled rows, and the voter waits
     // for their pending entries, even without hold_tokenless_reads.
     settings.holdsInTakeover = hasNoToken && settings.monotonic;
+    settings.options.awaitsSlowDisk = !settings.tagged && !settings.explicitDeadline;
     settings.options.tokenless = hasNoToken && (holdsTokenlessReads || isTakeover);
     settings.options.awaitsSettledEntries =
         settings.holdsInTakeover && !isReadReplica && handbackFence.isEnabled();
@@ -226,7 +227,9 @@ public final class ReadRouter {
         store.loadRow(
             operation.key,
             row,
-            operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
+            operation.request.settings.options.awaitsSlowDisk
+                ? Long.MAX_VALUE
+                : operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
             loaded -> ioExecutor.execute(() -> completeFetch(gated, loaded)));
       }
     }

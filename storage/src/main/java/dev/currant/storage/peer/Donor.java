@@ -108,11 +108,9 @@ final class Donor {
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
       moveDonor.requireDonor(moveEpoch, lossSequence);
     }
-    long storeBytes = rowStore.getDatabase().getUncompressedBytes();
-    pacer.setStoreBytes(storeBytes);
     connection.sendNumbers(
         FrameType.SIZE,
-        storeBytes,
+        rowStore.getDatabase().getUncompressedBytes(),
         rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)),
         attempt);
   }
@@ -138,7 +136,6 @@ final class Donor {
     long requiredClock = Math.max(readerClock, importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
     long storeBytes = database.getUncompressedBytes();
-    pacer.setStoreBytes(storeBytes);
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
     if (acceptsFasterSnapshot && replay.getBytesAfter(startClock) > maxReplayBytes) {
       long clock = Math.min(replay.findClockWithin(maxReplayBytes), log.getInstalledThrough());

@@ -9,9 +9,13 @@ final class TransferPacer {
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double INITIAL_BYTES_PER_SECOND = 8e6;
 
-  // Congestion that has another cause must not keep a shard from regaining its redundancy.
   private static final double MIN_BYTES_PER_SECOND = 1e6;
-  private static final double MAX_SNAPSHOT_SECONDS = 3600;
+
+  /**
+   * Congestion that lasts down to the lowest rate has another cause, and must not keep a shard from
+   * regaining its redundancy. It is then ignored for this long.
+   */
+  private static final long IGNORING_NANOS = 30_000_000_000L;
 
   private static final double REDUCTION_FACTOR = 0.85;
 
@@ -32,12 +36,12 @@ final class TransferPacer {
   /** The rate of an earlier transfer says nothing about the next one's link. */
   private static final long IDLE_TIMEOUT_NANOS = 10_000_000_000L;
 
-  private double minBytesPerSecond = MIN_BYTES_PER_SECOND;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextSendNanos;
   private long lastReservationNanos;
   private long lastCongestionNanos;
   private long lastReductionNanos;
+  private long ignoringEndNanos;
 
   TransferPacer(long nowNanos) {
     resetRate(nowNanos);
@@ -49,11 +53,7 @@ final class TransferPacer {
     lastReservationNanos = nowNanos;
     lastCongestionNanos = nowNanos - IDLE_TIMEOUT_NANOS;
     lastReductionNanos = lastCongestionNanos;
-  }
-
-  /** Sets the size of a snapshot of all rows, which determines the lowest rate. */
-  synchronized void setStoreBytes(long storeBytes) {
-    minBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, storeBytes / MAX_SNAPSHOT_SECONDS);
+    ignoringEndNanos = nowNanos;
   }
 
   /** Returns the size of a frame that delays other packets only briefly at the current rate. */
@@ -62,12 +62,17 @@ final class TransferPacer {
   }
 
   /** Returns how many nanoseconds the caller must wait before it sends {@code byteCount}. */
-  synchronized long reserveBytes(int byteCount, boolean isCongested, long nowNanos) {
+  synchronized long reserveBytes(int byteCount, boolean reportsCongestion, long nowNanos) {
     if (nowNanos - nextSendNanos > IDLE_TIMEOUT_NANOS) {
       resetRate(nowNanos);
     }
     long elapsedNanos = Math.max(0, nowNanos - lastReservationNanos);
     lastReservationNanos += elapsedNanos;
+    if (bytesPerSecond < MIN_BYTES_PER_SECOND) {
+      resetRate(nowNanos);
+      ignoringEndNanos = nowNanos + IGNORING_NANOS;
+    }
+    boolean isCongested = reportsCongestion && nowNanos - ignoringEndNanos >= 0;
     if (isCongested) {
       lastCongestionNanos = nowNanos;
       if (nowNanos - lastReductionNanos >= REDUCTION_INTERVAL_NANOS) {
@@ -83,9 +88,10 @@ final class TransferPacer {
               MIN_GROWTH_PER_SECOND + GROWTH_PER_CUBIC_SECOND * calmSeconds * calmSeconds);
       bytesPerSecond *= 1 + growthPerSecond * elapsedNanos / NANOS_PER_SECOND;
     }
-    bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond);
     double currentBytesPerSecond =
-        isCongested ? Math.max(minBytesPerSecond, DRAINING_SHARE * bytesPerSecond) : bytesPerSecond;
+        isCongested
+            ? Math.max(MIN_BYTES_PER_SECOND, DRAINING_SHARE * bytesPerSecond)
+            : bytesPerSecond;
     long waitNanos = Math.max(-BURST_NANOS, nextSendNanos - nowNanos);
     nextSendNanos =
         nowNanos + waitNanos + (long) (byteCount * NANOS_PER_SECOND / currentBytesPerSecond);

@@ -27,16 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class CachedRowStore implements RowStore, AutoCloseable {
   private static final long POPULATE_INTERVAL_NANOS = 100_000_000;
 
-  /** By then, the reads have moved to a warm copy if there is one. */
-  private static final long SHEDDING_BACKLOG_NANOS = 5 * LoadQueue.OVERLOAD_NANOS;
-
-  /**
-   * A miss delays the later replies of an untagged connection, so an overloaded disk behind a cold
-   * cache keeps its queue this many times shorter. With a full cache, a backlog is more likely a
-   * batch job's pipeline, which should be slowed down instead of refused.
-   */
-  private static final int SHEDDING_WAIT_DIVISOR = 16;
-
   private final RowDatabase database;
   private final LogBinding logBinding;
   private final RowCache cache;
@@ -154,14 +144,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   @Override
   public void loadRow(byte[] key, Row target, long timeoutNanos, Consumer<@Nullable Row> callback) {
-    // The other half is for the disk itself, and for what follows the load.
-    long maxWaitNanos = timeoutNanos == Long.MAX_VALUE ? timeoutNanos : timeoutNanos / 2;
-    if (target.clientId > 0
-        && isWarmingAllSlots(Long.MAX_VALUE)
-        && loader.queue.getBacklogNanos() >= SHEDDING_BACKLOG_NANOS) {
-      maxWaitNanos /= SHEDDING_WAIT_DIVISOR;
-    }
-    loader.loadRow(key, target, maxWaitNanos, callback);
+    loader.loadRow(key, target, loader.queue.computeMaxWaitNanos(timeoutNanos), callback);
   }
 
   @Override

@@ -55,6 +55,7 @@ final class LoadQueue implements AutoCloseable {
           1,
           Thread.ofPlatform().daemon().name("currant-load-expiry").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private volatile long averageLoadNanos;
   private volatile long backlogStartNanos;
   private volatile long lastOverloadNanos;
 
@@ -105,7 +106,11 @@ final class LoadQueue implements AutoCloseable {
         if (load.expiry != null) {
           load.expiry.cancel(false);
         }
+        long startNanos = clock.getAsLong();
         load.task.run();
+        // A concurrent update may be lost, which costs only its sample.
+        long averageNanos = averageLoadNanos;
+        averageLoadNanos = averageNanos + (clock.getAsLong() - startNanos - averageNanos) / 16;
       }
     } finally {
       unfinishedCount.decrementAndGet();
@@ -117,9 +122,11 @@ final class LoadQueue implements AutoCloseable {
     return unfinishedCount.get() >= 2 * THREAD_COUNT;
   }
 
-  /** Returns for how long every new load has met a backlog. */
-  long getBacklogNanos() {
-    return hasBacklog() ? clock.getAsLong() - backlogStartNanos : 0;
+  /** Returns the longest wait after which a load still ends well within {@code timeoutNanos}. */
+  long computeMaxWaitNanos(long timeoutNanos) {
+    return timeoutNanos == Long.MAX_VALUE
+        ? timeoutNanos
+        : Math.max(timeoutNanos / 2, timeoutNanos - timeoutNanos / 8 - 2 * averageLoadNanos);
   }
 
   boolean wasOverloadedSince(long startNanos) {

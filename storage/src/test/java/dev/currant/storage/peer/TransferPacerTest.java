@@ -50,12 +50,15 @@ class TransferPacerTest {
     assertThat(measureRate(10)).isGreaterThan(90e6);
   }
 
+  /** Bug 1700. */
   @Test
-  void snapshotEndsWithinAnHourUnderPermanentCongestion() {
-    pacer.setStoreBytes(36_000_000_000L);
+  void congestionThatNoReductionEndsIsIgnored() {
     isAlwaysCongested = true;
+    linkBytesPerSecond = 125e6;
 
-    assertThat(measureRate(10)).isBetween(9.9e6, 10.1e6);
+    measureRate(4);
+
+    assertThat(measureRate(2)).isGreaterThan(50e6);
   }
 
   /** Returns the transfer's bytes per second. */

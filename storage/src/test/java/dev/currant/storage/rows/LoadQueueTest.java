@@ -75,9 +75,14 @@ class LoadQueueTest {
     clock.addAndGet(LoadQueue.OVERLOAD_NANOS);
     submitLoads(1);
 
-    assertThat(queue.getBacklogNanos()).isEqualTo(LoadQueue.OVERLOAD_NANOS);
     assertThat(queue.wasOverloadedSince(0)).isTrue();
     assertThat(queue.wasOverloadedSince(clock.get() + 1)).isFalse();
+  }
+
+  /** Bug 1703. */
+  @Test
+  void loadOnAFastDiskMayWaitForMostOfItsTimeout() {
+    assertThat(queue.computeMaxWaitNanos(800)).isEqualTo(700);
   }
 
   private void submitLoads(int loadCount) {
