@@ -29,6 +29,10 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Plain reads at a voter that is not ready](bug-1400-unready-voter-keeps-plain-reads.md)
 - [An import's version bound takes another shard's clock](bug-1460-bound-takes-another-shards-clock.md)
 - [A Java client that falls behind collapses](bug-1480-client-collapse.md)
+- [A rebuild overloads its shard](bug-1461-rebuild-overloads-its-shard.md)
+- [Cold caches collapse](bug-1462-disk-queue-ignores-deadlines.md)
+- [One failed send turns UDP segmentation off](bug-1580-failed-send-disables-segmentation.md)
+- [A DNS server that does not answer](bug-1733-silent-dns-server.md)
 - [A late vote beside a silent voter](bug-1401-late-vote-delays-plain-reads.md)
 - [The Java client on an injected platform](client-platform.md)
 - [The real Java client in the simulation](client-simulation.md)
