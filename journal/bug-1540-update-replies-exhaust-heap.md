@@ -31,6 +31,10 @@ Three voters with 1 GiB heaps on four cores of a busy machine, with round trips 
 | 1,500 connections, 1 MiB | 6 | 1,494 | 0 |
 | 2,000 tagged, 1 MB, deadline of 20 s, from the far region | 135 | 1,865 | 0 |
 
+## What stays
+A later run of the last row, with all nodes cold on two cores, had 38 values and 47 `UNKNOWN`: "the outcome of the update's first attempt is lost". No node exited.
+By reading, attempts were repeated after a link was taken for broken, and a receipt keeps only 2 MiB of replies. That was not traced. Ending a batch at that size is the fix to try.
+
 ## Cost
 A burst that both builds serve takes longer. Two alternating runs each, in ms until the last reply:
 

@@ -37,6 +37,8 @@ Real nodes were measured only on four cores of a busy machine, shared by three v
 - `UNKNOWN` was 0 to 7.5% of the replies, against 55% before, and highest in a process's first overload.
 - Plain `SET`s at 60,000/s still got 1% `UNKNOWN`, in one run.
 
+With the final code and cold nodes, 60,000/s offered gave 1,200 to 6,400/s and 5.7% `UNKNOWN`. A pipeline of 150,000 `HSET`s got 6,432 `BUSY` and 679 `UNKNOWN`.
+
 So the target of 80% of the peak is missed there, and for one voter in virtual time. Cores of its own for each node were not available. The next thing to try is a refusal on the I/O thread, before a request is queued.
 
 ## Cost
