@@ -1,4 +1,4 @@
-# Bug 1461: a rebuild overloads its shard (three causes fixed; not repeated at full size)
+# Bug 1461: a rebuild overloads its shard (partly fixed)
 
 **Found by** [a run at full size](scale-four-shards.md#bug-1461-a-rebuild-overloads-its-whole-shard), in which a rebuild failed its shard's reads in all regions, three times for 25 to 40 s.
 Models that reviewed the design and tested its limits then showed three mechanisms on one machine. In each, the reaction to an overload added load to it. None is proven to be what happened in that run.
@@ -72,6 +72,10 @@ Read p99 in ms, one run per figure, on a machine with other load. The first fix 
 | | First fix | 444, 992 | 55, 63 | 43, 46 |
 | Packets, without a queue | 0.3.0 | 17,247 | 43 | 30 |
 | | First fix | 45,828 | 25 | Over 150 |
+| Bytes, with the queue outside the host, as the script has it now | Final | **2,402** | 48 | 47 |
+
+The last row differs from the first fix in both its build and its queue, and was not traced. The changes for bug 1700 may have undone much of the gain: bursty traffic counts as jitter, and lasting congestion is ignored.
+Release 0.3.0 was not run with that queue.
 
 **It does not reproduce the failed reads of the full-size run.** On release 0.3.0 the donor's clients wait for seconds, which an application would see as timeouts, and the other regions slow down. No read got an error.
 
@@ -84,7 +88,7 @@ A rebuild on a capped link takes 1.3 to 1.8 times as long. By calculation, each 
 
 ## What stays
 
-- A read p99 of 10 ms is not met during a capped rebuild. The pacer finds the limit by reaching it about every two seconds.
+- A read p99 of 10 ms is not met during a capped rebuild. In the only run of the final build, the donor's clients waited for over 2 s.
 - Under a limit that drops packets without a queue, the donor's only client connection fell behind by many seconds. The final build was not run there.
 - If other traffic fills the link by itself, the transfer stops yielding for 30 s at a time.
 - On a link with a queue per flow, only the rebuilt node's forwarded requests are protected. The destination of a slot move sends no notices.
