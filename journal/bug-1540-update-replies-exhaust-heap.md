@@ -32,7 +32,7 @@ Three voters with 1 GiB heaps on four cores of a busy machine, with round trips 
 | 2,000 tagged, 1 MB, deadline of 20 s, from the far region | 135 | 1,865 | 0 |
 
 ## What stays
-A later run of the last row, with all nodes cold on two cores, had 38 values and 47 `UNKNOWN`: "the outcome of the update's first attempt is lost". No node exited.
+A later run of the last row, with all nodes cold on two cores, had 38 values and 371 `UNKNOWN`. For 47, the first attempt's outcome was lost, and the others' repetitions found no room. No node exited.
 By reading, attempts were repeated after a link was taken for broken, and a receipt keeps only 2 MiB of replies. That was not traced. Ending a batch at that size is the fix to try.
 
 ## Cost
