@@ -34,3 +34,5 @@ So the cause is the wait for a core, and a better collector alone does not help.
 G1 did add to it: a thread that misses its tick of 50 ms by another 50 ms already counts as paused, and G1 alone came close to that on quiet cores.
 
 **Change.** `testing/run-tests` gives the modules that run at once disjoint cores, and starts the end-to-end tests only after the other tests with real nodes. The server's test JVM has ZGC, as a node does. No test was changed, and none is repeated.
+
+In the first whole run with that change, `vmstat` showed 10 to 35 runnable threads while the server's tests ran, and none of them failed. The run took 16 minutes, of which two were spent waiting for one group, so the groups were rebalanced.

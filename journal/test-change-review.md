@@ -312,3 +312,19 @@ A model that wrote none of these changes read the diff of every changed or delet
 | `7a1b052c`: `PurgeFaultTest`; `b08af490`: more expiring keys; `6296feec`: the count of `DEL` | Stricter: supersets of the earlier cases, under the same limits. |
 | `ccc08f20`: `RecentVersionsTest`; `ad854e6e`: `FailoverTest`; `863ffe24`: `AtomicUpdateTest`; `4cd235c6`; `dedcae7d` | As strict. Only their setup or helpers changed. |
 | `4f13ab76`, `0830896a`: three planted bugs follow the code | The mutations are equivalent. **`server-overlapping-writes-are-not-forwarded` and `past-392-rerun-ignores-an-erased-shard` were not shown to be caught** in their new form. |
+
+## The first fixes of 0.4.0 (from `94ced6fb`)
+
+Five testers, all models that wrote none of these changes, read the diffs of the tests beside the fixes that they attacked. The changes of the last 20 commits were read by nobody else.
+
+| Change | Verdict |
+| --- | --- |
+| `751ef7fd`: `ExpiryCheck` | **Weaker,** also at feature level 2. Beside quick restarts, any deadline may pass 1 s early instead of 30 ms. `mayAwaitShardTime` and the shard-time branch of `mayHaveExpiredByEnd` exempt every row, and `findStoredVersion` accepts any row with a deadline. The bounds by wall clocks remain, and seeds with the server's restart delay have a stricter one. |
+| `751ef7fd`: `StampZonesTest` allows 8,192 instead of 4,096; `OverdueRowHandoffTest` and `HandoffExpiryTest` have other timings; three tests of final rows run at level 2 | They follow the new design. |
+| `OpenSeedTest` lost its pinned seeds | **Weaker.** Those of 1505, the handoff's expiry and the import's false alarm are fixed. The others only took another course, and their bugs have no test. |
+| `ClusterInitEndToEndTest` needs a second restore for one key | **Weaker:** that restore's exit code is not checked. |
+| The expected failures of bugs 6 and 401 have harder triggers | They show what remains. CI does not run the variants that are fixed, `--silent` and `--gap`. |
+| The tester's script of 1506 accepts exit code 3 if all keys are named | Stricter: it judges four keys, not one, and fails on 0.3.0. |
+| The tester's script of 1523 ends the stall after 3 s | The read now waits for the stalled thread, and gets no reply until then, not even `DEADLINE`. A second tester repeated the adapted case. |
+| The refusal of a reading region at level 1 moved to `EarlierReleaseEndToEndTest` | As strict. That test's comparison now omits keys that start with `table:` or `log:`, which it reads one by one. |
+| `testing/run-tests` | The same modules. It would have missed a group that died before its tests, which is corrected. |
