@@ -64,7 +64,7 @@ public final class ExpiryPromiser {
    * bound only once the watermarks with a lower bound have ended.
    */
   public ExpiryPromise extendPromise(long safeUntilNanos, long nowNanos) {
-    if (!checkWallClocks(nowNanos)) {
+    if (!checkWallClocks(nowNanos) || !checkDeadlines()) {
       activeSinceNanos = Times.DISTANT_FUTURE;
     } else {
       activeSinceNanos = Math.min(activeSinceNanos, nowNanos);
@@ -99,6 +99,17 @@ public final class ExpiryPromiser {
   /** Call it once the batch of the last {@link #logLimit} is durable. */
   public void recordDurableBatch() {
     durableLimit = loggedLimit;
+  }
+
+  /** The index has the rows of snapshots and of earlier starts. Its start is 0 until it is read. */
+  private boolean checkDeadlines() {
+    if (!local.expiryBound.isNeeded()) {
+      long startMillis = local.environment.rowStore().getDeadlineIndexStartMillis();
+      if (startMillis != 0 && startMillis != Long.MAX_VALUE) {
+        local.expiryBound.recordDeadline();
+      }
+    }
+    return local.expiryBound.isNeeded();
   }
 
   /**

@@ -23,6 +23,7 @@ public final class ExpiryBound {
   private final LeaseGrantor leases;
   private volatile long boundClock;
   private boolean isAdvancing;
+  private boolean hasSeenDeadline;
 
   public ExpiryBound(LocalSlots slots, LeaseGrantor leases) {
     this.slots = slots;
@@ -40,6 +41,19 @@ public final class ExpiryBound {
    */
   public boolean isAdvancing() {
     return isAdvancing;
+  }
+
+  /** Notes that the shard has a row with a deadline. For the replica thread. */
+  public void recordDeadline() {
+    hasSeenDeadline = true;
+  }
+
+  /**
+   * Returns whether the shard has ever had a deadline, as far as this member knows. Until then,
+   * promises would only cost log writes and bytes. For the replica thread.
+   */
+  public boolean isNeeded() {
+    return hasSeenDeadline || boundClock != 0;
   }
 
   public void setAdvancing(boolean advancing) {

@@ -39,6 +39,9 @@ final class RowInstaller {
       installOrDeferRows(payload);
       local.leases.recordInstallation(payload);
       local.finalDeadlines.recordInstallation(payload);
+      if (payload instanceof Entry entry && entry.getAttributes().hasDeadline()) {
+        local.expiryBound.recordDeadline();
+      }
       local.installationListener.accept(payload);
       local.installHistory.recordInstallation(payload.getVersion());
       local.purgeBound.observeVersion(payload.getVersion());

@@ -222,8 +222,10 @@ public final class VotePublisher {
                           /* isCopy= */ true,
                           reservation.mayRenew)));
     }
-    if (local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+    if (local.expiryBound.getClock() != 0) {
       head.add(new ExpiryBoundRecord(local.expiryBound.getClock()));
+    }
+    if (local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
       commit
           .reservations
           .streamRenewals()
