@@ -33,7 +33,7 @@ Only the last was built. The other verdicts are by reasoning.
 - **Announcement.** A voter that grants a renewal appends the key and the version to all its streams, and lists it at the head of a new stream while it holds the reservation. A member keeps an announcement until the key's row has reached that version.
 - **Read.** D is final if max(W, N-W+1) voters have promised it, and no announcement lies above the row. From there on, the read treats the row as it does a final one. It never returns the value of a covered row once the shard's time may have reached D.
 
-Voters promise only while the shard's time is within 20 ms of the Unix time, so that D needs no conversion. Otherwise P stands still, and the first design applies to later deadlines.
+Voters promise only once their shard has had a deadline, and only while the shard's time is within 20 ms of the Unix time, so that D needs no conversion. Otherwise P stands still, and the first design applies to later deadlines.
 
 ## Why it is safe
 

@@ -11,7 +11,8 @@ What was fixed, found and left after `94ced6fb`. Each bug has its own file, and 
 | Crashes and stalls | 1541 to 1544, 1547, 1548, 1584; the exits of 1540 |
 | Security | 1560 to 1562 |
 | Others | 82, 1361, 1580 to 1583, 1585, 1720, 1733 |
-| In part | 903 and 1545 (not while a shard's time is off its wall clocks), 1546, 1549, 1461, 1462, 6, 401 |
+| In part | 903 and 1545 (not while a shard's time is off its wall clocks), 1546, 1549, 1461, 1462, 6 |
+| Tried and undone | 401 |
 
 ## What the testers found
 
@@ -51,13 +52,27 @@ They also found 1662, 1663, 1684 and 1751, and the lead 1704. No tester has atta
 
 The first run of each build waited for the host's CPUs, 0.3.0's four times as long. The runs show no cost, and no gain.
 
+`scenarios/checkout.yaml` with 200,000 keys for 20 s ran in the same way at `36c4b728`, which has the new expiry. The far region's update p50 was 209 to 211 ms against 210 to 211, and the worst read p99 1.2 to 2.2 ms against 1.3 to 1.9. So short a run sells out in neither build, and does not time updates that change nothing.
+
 `scenarios/rolling-upgrade.yaml` ran once at `50cd6422`, on 12 cores with 30,000 reads/s: from 0.3.0, back, forward again, and finalized. All promises held over 10.5 million reads, and no read failed. One limit was missed: the faulty node's keys took 45.8 ms against 45.
 
 3,800 seeds ran on five intermediate commits, and seven failed. Three were an import's check after an erasure, one the session above, and one a lost reservation; those are fixed. Seeds 224 (updates with `UNKNOWN`) and 3395 (an import during a finalization from level 1) are open.
+
+## Tests that depend on their course
+
+A scripted test has one seed, and any change of the packets gives it another course. Three variants of the same code failed different tests:
+
+| Variant | Failed |
+| --- | --- |
+| The new expiry, which put a record at the head of every stream | `SlowClientTest` (a read of 173 ms after the client's stall), `DueTimeTest`, and the set-ups of `OldSlotMapVoteTest` and `RestartedVoterGateTest` |
+| Without that record while the bound is 0 | `FlashSaleUpdateTest.cutLinkFailsNoUpdate`: updates got `UNKNOWN another sequencer has reserved the key` |
+| Also without promises until a shard has a deadline | `SlowNodeTest`, through the attempt at [bug 401](bug-401-map-reload-reorders-writes.md) |
+
+The last variant stays, since it saves a shard without deadlines the promises' cost, and that attempt was undone. No test or limit was changed. **But the first two rows were avoided, not explained,** and each may be a real fault that needs no expiry. Run those tests with many seeds.
+A shard's first deadlines now use the first design for up to one `max_hold_ms`. No test and no tester covers that start by itself.
 
 ## Not done
 
 - The whole of 1461 did not reproduce on one machine. With the final build, the donor's read p99 in a capped rebuild was 2.4 s, where the first fix had 14 to 32 ms and 0.3.0 had 9.8 s. Trace that before a run at full size.
 - No run on separate machines, on two cores, of the promise check or of all planted bugs. The pattern of the planted bug `past-14-purged-key-counts-as-unwritten` matches twice.
-- `scenarios/checkout.yaml` was not timed, although updates changed most.
 - No attempt at 1563, 581, 585, 584, 722, 380, 394, 38, 1301, 1302, or the remainder of 724.

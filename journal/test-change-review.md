@@ -323,7 +323,7 @@ Five testers, all models that wrote none of these changes, read the diffs of the
 | `751ef7fd`: `StampZonesTest` allows 8,192 instead of 4,096; `OverdueRowHandoffTest` and `HandoffExpiryTest` have other timings; three tests of final rows run at level 2 | They follow the new design. |
 | `OpenSeedTest` lost its pinned seeds | **Weaker.** Those of 1505, the handoff's expiry and the import's false alarm are fixed. The others only took another course, and their bugs have no test. |
 | `ClusterInitEndToEndTest` needs a second restore for one key | **Weaker:** that restore's exit code is not checked. |
-| The expected failures of bugs 6 and 401 have harder triggers | They show what remains. CI does not run the variants that are fixed, `--silent` and `--gap`. |
+| The expected failure of bug 6 has a harder trigger | It shows what remains. CI does not run the script's fixed variant, `--silent`. |
 | The tester's script of 1506 accepts exit code 3 if all keys are named | Stricter: it judges four keys, not one, and fails on 0.3.0. |
 | The tester's script of 1523 ends the stall after 3 s | The read now waits for the stalled thread, and gets no reply until then, not even `DEADLINE`. A second tester repeated the adapted case. |
 | The refusal of a reading region at level 1 moved to `EarlierReleaseEndToEndTest` | As strict. That test's comparison now omits keys that start with `table:` or `log:`, which it reads one by one. |

@@ -1,18 +1,12 @@
 """Bug 401: a client that reloads its slot map sends a key's next write past those that it has outstanding.
 
-It pipelines writes to c1, which forwards them, and then sends the last one to their owner c0. A pause of c1 for 10 ms keeps
-the earlier writes in its socket meanwhile. --control sends the last one to c1 too. With --gap, c1 is not paused, and the last
-write follows after 10 ms, when the others have reached c0 but are not acknowledged.
+It pipelines writes to c1, which forwards them, and then sends the last one to their owner c0.
+--control sends that one to c1 too.
 """
-import signal
-import sys
-import time
-
 from history_script import execute_until_success, run_script
 
 TRIAL_COUNT = 5
 FORWARDED_WRITE_COUNT = 5
-DELAY_SECONDS = 0.01
 SHARD_0_HASH_TAG = "{b}"
 
 
@@ -21,17 +15,9 @@ def run_trial(cluster, key, is_control):
     former_owner = cluster.connect_node("c1")
     owner = former_owner if is_control else cluster.connect_node("c0")
     execute_until_success(former_owner, "SET", key, "initial")
-    has_gap = "--gap" in sys.argv[3:]
-    if not has_gap:
-        cluster.signal_node("c1", signal.SIGSTOP)
-    try:
-        for index in range(FORWARDED_WRITE_COUNT):
-            former_owner.send_command("SET", key, index)
-        time.sleep(DELAY_SECONDS if has_gap else 0)
-        owner.send_command("SET", key, "last")
-        time.sleep(DELAY_SECONDS)
-    finally:
-        cluster.signal_node("c1", signal.SIGCONT)
+    for index in range(FORWARDED_WRITE_COUNT):
+        former_owner.send_command("SET", key, index)
+    owner.send_command("SET", key, "last")
     replies = [former_owner.read_reply() for _ in range(FORWARDED_WRITE_COUNT)] + [owner.read_reply()]
     value = execute_until_success(owner, "CGET", key, "QUORUM")[0]
     print(f"key={key} replies={replies} final_value={value}")

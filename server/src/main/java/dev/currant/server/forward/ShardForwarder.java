@@ -265,7 +265,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     request.monotonic &= hasReadReplicas;
     request.timerHandler = timerHandler;
     requestsById.put(request.id, request);
-    router.addRequest(request, request.ordered ? request.keyHash : request.laneKey);
+    router.addRequest(request, request.ordered ? request.keyHash : null);
     router.routeRequest(request, context.getNanos());
   }
 
@@ -472,6 +472,8 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     }
     router.removeRequest(request, reply.getErrorCode());
     request.callback.accept(reply);
-    router.resumeWrites(request, context.getNanos());
+    if (request.ordered) {
+      router.resumeWrites(request, context.getNanos());
+    }
   }
 }

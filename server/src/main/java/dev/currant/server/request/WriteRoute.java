@@ -13,7 +13,7 @@ sealed interface WriteRoute {
     }
   }
 
-  /** To another node, through a router that keeps the order of a lane. */
+  /** To another node. Only the link to the region's voter keeps the order. */
   record Forwarded(int shardIndex, boolean keepsOrder) implements WriteRoute {}
 
   /** Nowhere, until the handoff of the slot has ended. */

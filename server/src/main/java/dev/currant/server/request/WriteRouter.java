@@ -58,9 +58,8 @@ final class WriteRouter {
     RequestSettings settings = write.request.settings;
     LocalReplicaView replica = shard.getServingView();
     int ownerIndex = shard.getShardIndex(write.slot);
-    // The next node orders bulk writes only among themselves, and a tagged LOCAL lane has no
-    // others.
-    boolean keepsForwardedOrder = !settings.options.bulk || (settings.local && settings.tagged);
+    // The next node orders bulk writes only among themselves, and only an untagged lane has both.
+    boolean keepsForwardedOrder = settings.local && (settings.tagged || !settings.options.bulk);
     return replica != null
             && ownerIndex == shard.getIndex()
             && write.refusal == null
