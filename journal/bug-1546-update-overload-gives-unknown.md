@@ -45,4 +45,4 @@ So the target of 80% of the peak is missed there, and for one voter in virtual t
 In four bursts of 5,000 tagged `INCR`s after a start, the first had 671 `BUSY`, and the others none.
 
 ## Tests
-`UpdateOverloadTest`. Its `knownIssueGoodputOfOneSenderFallsBelowFourFifths` is an expected failure.
+`UpdateOverloadTest`. Its `knownIssueGoodputOfOneSenderFallsBelowFourFifths` is an expected failure. So is `knownIssueExcessUpdatesOfThreeSendersGetUnknownToo`: that case had only `BUSY` until an unrelated change gave its seed another course, on which 452 of 26,880 errors are `UNKNOWN`, as on real nodes.
