@@ -328,4 +328,5 @@ Five testers, all models that wrote none of these changes, read the diffs of the
 | The tester's script of 1523 ends the stall after 3 s | The read now waits for the stalled thread, and gets no reply until then, not even `DEADLINE`. A second tester repeated the adapted case. |
 | The refusal of a reading region at level 1 moved to `EarlierReleaseEndToEndTest` | As strict. That test's comparison now omits keys that start with `table:` or `log:`, which it reads one by one. |
 | `UpdateOverloadTest`: three senders may get `UNKNOWN` | **Weaker** than when it was added with the partial fix of 1546. It is now an expected failure of that bug, with the same workload, seed and limit on goodput. |
+| `SlotMoveTest`: the far region's batched writes may take over 1 s | **Weaker.** It is the expected failure of [bug 1806](bug-1806-slow-batch-in-a-handoff.md). Nobody else has checked it. |
 | `testing/run-tests` | The same modules. It would have missed a group that died before its tests, which is corrected. |
