@@ -194,7 +194,13 @@ public final class CommandExecutor {
       session.agedClock.recordCommand(settings, pendingReply);
     }
     recorder.recordCommand(
-        session, types[commandIndex], pendingReply, errorCode, bodyStart, writer.getSize() - start);
+        session,
+        types[commandIndex],
+        tagged,
+        pendingReply,
+        errorCode,
+        bodyStart,
+        writer.getSize() - start);
     boolean hasImport = !tagged && settings.explicitToken;
     boolean isRefused = errorCode != null;
     if (pendingReply == null) {

@@ -56,13 +56,14 @@ final class CommandRecorder {
   void recordCommand(
       ClientSession session,
       @Nullable CommandType type,
+      boolean tagged,
       @Nullable PendingReply pendingReply,
       @Nullable ErrorCode errorCode,
       int bodyOffset,
       int replyBytes) {
     ClientActivity activity = session.activity;
     if (sampler.isSampleDue()) {
-      sampleRequest(type, pendingReply, errorCode, bodyOffset, activity.lastInputNanos);
+      sampleRequest(session, type, tagged, pendingReply, errorCode, bodyOffset);
     }
     if (type == null || errorCode != null) {
       return;
@@ -81,17 +82,22 @@ final class CommandRecorder {
   }
 
   private void sampleRequest(
+      ClientSession session,
       @Nullable CommandType type,
+      boolean tagged,
       @Nullable PendingReply pendingReply,
       @Nullable ErrorCode errorCode,
-      int bodyOffset,
-      long arrivalNanos) {
+      int bodyOffset) {
+    long arrivalNanos = session.activity.lastInputNanos;
     int weight = sampler.takeSample(arrivalNanos);
     metrics.commandCount.add(weight);
     if (type == null || type.firstKeyIndex == 0 || type == CommandType.CEXPLAIN) {
       return;
     }
     boolean isWrite = type.access == CommandType.Access.WRITE;
+    if (!isWrite) {
+      session.connection.traceRead(metrics.readStages, tagged, weight, arrivalNanos);
+    }
     RequestHistogram histogram =
         pendingReply instanceof UpdateRequest
             ? metrics.updates

@@ -9,6 +9,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
 import dev.currant.server.metrics.CpuUsage;
+import dev.currant.server.metrics.ReadStages;
 import dev.currant.server.security.CredentialStore;
 import dev.currant.server.security.Role;
 import dev.currant.server.security.User;
@@ -26,9 +27,11 @@ public final class InfoReport {
   private static final Set<String> ALL_SECTIONS = Set.of("all", "default", "everything");
 
   private final Map<String, Map<String, Object>> sections = new LinkedHashMap<>();
+  private final ReadStages readStages;
 
   /** {@code replicaStatus} is the result of {@code ReplicaSupervisor.describeStatus}. */
   public InfoReport(NodeServices services, Map<String, String> replicaStatus, User user) {
+    readStages = services.metrics().readStages;
     addServerSection(services.config(), services.getFeatureLevel());
     addClientsSection(services.resources());
     addMemorySection(Long.parseLong(replicaStatus.getOrDefault("cache_used_bytes", "0")));
@@ -61,9 +64,18 @@ public final class InfoReport {
     return allFields;
   }
 
-  /** Formats the sections with the given lower-case names, or all if there are none. */
+  /**
+   * Formats the sections with the given lower-case names, or all if there are none. The sections of
+   * {@link ReadStages} are long, and must be named.
+   */
   String formatSections(Set<String> names) {
     boolean includeAll = names.isEmpty() || !Collections.disjoint(names, ALL_SECTIONS);
+    if (names.contains("readstages")) {
+      readStages.describeBuckets(getSection("ReadStages"));
+    }
+    if (names.contains("slowreads")) {
+      readStages.describeSlowReads(getSection("SlowReads"));
+    }
     StringBuilder text = new StringBuilder();
     sections.forEach(
         (title, fields) -> {

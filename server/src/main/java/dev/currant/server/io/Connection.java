@@ -3,6 +3,7 @@ package dev.currant.server.io;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.server.metrics.ReadStages;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
@@ -68,9 +69,6 @@ public final class Connection {
     this.authentication = new Authentication(clock);
     this.writer = thread.getWriter();
     this.backlog = new InputBacklog(thread.resources.bufferBudget);
-    this.output =
-        new SocketOutput(
-            channel, thread, this::prepareSend, this::observeProgress, this::evictConnection);
     this.flushes = new FlushScheduler(channel, this::flushReplies);
     this.replies =
         new ReplyQueue(
@@ -82,6 +80,14 @@ public final class Connection {
             flushes::scheduleFlush,
             flushes::scheduleDeferredFlush,
             (reply, replyBytes) -> getHandler().observeReply(reply, replyBytes));
+    this.output =
+        new SocketOutput(
+            channel,
+            thread,
+            replies.tracer,
+            this::prepareSend,
+            this::observeProgress,
+            this::evictConnection);
     this.quantum = new WorkQuantum(writer, replies);
     lastReadNanos = clock.getMonotonicNanos();
     this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
@@ -91,6 +97,15 @@ public final class Connection {
 
   public ReplyQueue getReplies() {
     return replies;
+  }
+
+  /** Follows the reply of the read that has just been executed. Call it before it is queued. */
+  public void traceRead(ReadStages stages, boolean tagged, int weight, long inputNanos) {
+    replies.tracer.setNextTrace(
+        thread.pollPacer.hasPolled()
+            ? stages.startTrace(
+                tagged, weight, thread.pollPacer.getLastPollNanos(), thread.pollPacer.getGapNanos())
+            : stages.startTrace(tagged, weight, inputNanos, 0));
   }
 
   public Authentication getAuthentication() {

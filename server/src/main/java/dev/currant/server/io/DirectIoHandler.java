@@ -60,6 +60,7 @@ final class DirectIoHandler extends DelegatingIoHandler {
       }
       LockSupport.parkNanos(sleepNanos);
     }
+    pollPacer.observePollStart(clock.getMonotonicNanos());
     int eventCount = super.run(context);
     endWait();
     directIo.executeInput();

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.server.metrics.ReadTrace;
 import dev.currant.server.metrics.RequestSample;
 import dev.currant.server.metrics.RequestWait;
 import dev.currant.server.resp.RespWriter;
@@ -23,6 +24,7 @@ public abstract class PendingReply {
   boolean resp3;
   boolean started;
   boolean complete;
+  @Nullable ReadTrace trace;
   private @Nullable RequestSample sample;
   private String commandName = "";
 

@@ -18,11 +18,16 @@ final class PollPacer {
   private static final int MAX_PACED_TICK_COUNT = 32;
   private static final int MAX_BACKOFF_TICK_COUNT = 64;
 
+  /** A poll that took longer has probably blocked, so no input waited for it. */
+  private static final long MAX_NONBLOCKING_POLL_NANOS = 50_000;
+
   private final long intervalNanos;
   private boolean paced;
   private boolean hasUnfinishedTransfer;
   private double minCommandsPerNano;
   private long lastPollNanos;
+  private long pollStartNanos;
+  private long gapNanos = -1;
   private int backoffTickCount = 1;
 
   // A period is a run of paced ticks, or one unpaced tick.
@@ -46,8 +51,29 @@ final class PollPacer {
     hasUnfinishedTransfer = true;
   }
 
+  void observePollStart(long nowNanos) {
+    pollStartNanos = nowNanos;
+  }
+
+  boolean hasPolled() {
+    return gapNanos >= 0;
+  }
+
+  long getLastPollNanos() {
+    return lastPollNanos;
+  }
+
+  /** Returns the time between the last two polls, in which the last one's input arrived, or 0. */
+  long getGapNanos() {
+    return gapNanos;
+  }
+
   /** Records that a poll returned at {@code nowNanos}. */
   void observePoll(long nowNanos) {
+    long outsideNanos = pollStartNanos - lastPollNanos;
+    boolean hasBlocked =
+        nowNanos - pollStartNanos > Math.max(MAX_NONBLOCKING_POLL_NANOS, outsideNanos / 4);
+    gapNanos = hasBlocked || !hasPolled() ? 0 : nowNanos - lastPollNanos;
     lastPollNanos = nowNanos;
     pollCount++;
   }

@@ -42,6 +42,8 @@ public final class ReplyQueue {
 
   public final UpdateValues updateValues;
 
+  final ReplyTracer tracer = new ReplyTracer();
+
   private final Clock clock;
   private final RespWriter writer;
   private final MemoryBudget budget;
@@ -88,7 +90,10 @@ public final class ReplyQueue {
       reply.prefix = writer.removeBytes(start);
       reply.complete = true;
       chargeBytes(reply, REPLY_OVERHEAD_BYTES + reply.prefix.length);
+      reply.trace = tracer.takeNextTrace();
       untaggedReplies.add(reply);
+    } else {
+      tracer.recordEncoding(tracer.takeNextTrace());
     }
   }
 
@@ -129,6 +134,7 @@ public final class ReplyQueue {
       return false;
     }
     reply.prefix = writer.removeBytes(start);
+    reply.trace = tracer.takeNextTrace();
     reply.started = tagged || (reply.isBarrier() ? untaggedReplies.isEmpty() : !hasBarrier());
     reply.queuedNanos = clock.getMonotonicNanos();
     if (!tagged) {
@@ -247,6 +253,7 @@ public final class ReplyQueue {
     int start = writer.getSize();
     writer.writeRaw(reply.prefix);
     reply.writeReply(writer);
+    tracer.recordEncoding(reply.trace);
     if (reply.started) {
       replyListener.accept(reply, writer.getSize() - start);
     }
@@ -305,6 +312,9 @@ public final class ReplyQueue {
 
   void completeReply(PendingReply reply) {
     reply.complete = true;
+    if (reply.trace != null) {
+      ReplyTracer.recordCompletion(reply.trace, reply.findLongestWait(clock.getMonotonicNanos()));
+    }
     if (reply.tagged) {
       completedTaggedReplies.add(reply);
       if (!reply.isRead()

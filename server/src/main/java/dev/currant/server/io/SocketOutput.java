@@ -27,6 +27,7 @@ final class SocketOutput {
   private final Runnable overflowListener;
   private final DirectIo directIo;
   private final IoThread thread;
+  private final ReplyTracer tracer;
   private @Nullable Socket directSocket;
   private @Nullable TlsSession tlsSession;
   private boolean sendQueued;
@@ -37,11 +38,13 @@ final class SocketOutput {
   SocketOutput(
       Channel channel,
       IoThread thread,
+      ReplyTracer tracer,
       Runnable beforeSendListener,
       Runnable progressListener,
       Runnable overflowListener) {
     this.channel = channel;
     this.thread = thread;
+    this.tracer = tracer;
     this.budget = thread.resources.bufferBudget;
     this.directIo = thread.directIo;
     this.largeSendQueues = thread.resources.largeSendQueues;
@@ -91,6 +94,9 @@ final class SocketOutput {
         sendPlaintext(writer.getBuffer(), size);
       } else {
         sendRecords(tlsSession, writer.getBuffer(), size);
+      }
+      if (!sendQueued) {
+        tracer.recordSend();
       }
     }
     writer.clearBytes();
@@ -169,6 +175,7 @@ final class SocketOutput {
   /** Leaves to Netty what the socket did not accept; Netty then also meets the socket's error. */
   void completeSend(SocketBatch sends, int index) {
     sendQueued = false;
+    tracer.recordSend();
     if (sends.getResult(index) < sends.getLength(index) && channel.isActive()) {
       writeChunk(sends.getUnsentBytes(index));
     }

@@ -16,6 +16,7 @@ public final class RequestMetrics {
   public final FrequentKeys writtenKeys;
   public final FrequentKeys refusedKeys;
   public final SlowLog slowLog;
+  public final ReadStages readStages;
   private final WaitingKeys waitingKeys;
   private final Clock clock;
 
@@ -26,6 +27,7 @@ public final class RequestMetrics {
     writtenKeys = new FrequentKeys(nowNanos);
     refusedKeys = new FrequentKeys(nowNanos);
     waitingKeys = new WaitingKeys(nowNanos);
+    readStages = new ReadStages(clock);
     slowLog = new SlowLog(slowLogThresholdNanos, clock);
   }
 
