@@ -8,6 +8,8 @@
 #   machine.sh start-nodes              Starts this machine's nodes in the background.
 #                                       The hub then runs `cluster init`.
 #   machine.sh check-network [OPTION]   Runs `currant check-network`, as a responder or a client.
+#   machine.sh start-recording          Records the machine's counters and bare round trips.
+#   machine.sh summarize NAME START     Writes the recording since the Unix time START to a file.
 #   machine.sh bench NAME SCENARIO [OPTION...]   Runs the hub, or starts a load process.
 #
 # CONF_DIRECTORY is the output directory of `cluster configure`, with three more files: nodes.txt,
@@ -19,6 +21,8 @@ currant=$(dirname "$0")/../currant
 conf=${CONF_DIRECTORY:-conf}
 host=${HOST_NAME:-$(hostname)}
 output=${OUTPUT_DIRECTORY:-.}
+timeline=$(dirname "$0")/timeline
+recording=${RECORDING_DIRECTORY:-/dev/shm/currant-recording}
 readonly HUB_PORT=7000 CHECK_PORT=7001
 
 # Prints "REGION HOST" for each node.
@@ -61,13 +65,31 @@ start_nodes() {
   [[ $host != "$(<"$conf/hub.txt")" ]] || "$currant" cluster init --topology "$conf/topology.json"
 }
 
+list_local_hosts() {
+  list_nodes | awk -v region="$region" '$1 == region { print $2 }'
+}
+
 check_network() {
   if [[ -n $process_index ]]; then
-    "$currant" check-network "$@" --responders "$(list_nodes |
-      awk -v region="$region" -v port=$CHECK_PORT '$1 == region { print $2 ":" port }' | paste -sd,)"
+    "$currant" check-network "$@" --responders "$(list_local_hosts | sed "s/$/:$CHECK_PORT/" | paste -sd,)"
   elif [[ -n $node_ids ]]; then
     "$currant" check-network "$@" --listen "0.0.0.0:$CHECK_PORT"
   fi
+}
+
+start_recording() {
+  mkdir -p "$recording"
+  exec >>"$output/recording.log" 2>&1
+  nice "$timeline/sample.py" "$recording/samples" &
+  echo $! >"$output/recording.pid"
+  if [[ -n $process_index ]]; then
+    list_local_hosts >"$recording/hosts"
+    # shellcheck disable=SC2046 # Each host is an argument.
+    "$timeline/probe.py" send "$recording/probes" $(<"$recording/hosts") &
+  else
+    "$timeline/probe.py" respond &
+  fi
+  echo $! >>"$output/recording.pid"
 }
 
 run_bench() {
@@ -88,9 +110,12 @@ case ${1:-} in
   poll-while-idle) poll_while_idle ;;
   start-nodes) start_nodes ;;
   check-network) check_network "${@:2}" ;;
+  start-recording) start_recording ;;
+  summarize) "$timeline/summarize.py" "$recording" "$3" "$output/$host.$2.json.gz" ;;
   bench) run_bench "${@:2}" ;;
   *)
-    echo "usage: $0 tune | poll-while-idle | start-nodes | check-network [OPTION...] | bench NAME SCENARIO [OPTION...]" >&2
+    echo "usage: $0 tune | poll-while-idle | start-nodes | check-network [OPTION...] |" \
+      "start-recording | summarize NAME START | bench NAME SCENARIO [OPTION...]" >&2
     exit 2
     ;;
 esac
