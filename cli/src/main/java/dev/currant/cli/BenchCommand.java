@@ -12,6 +12,7 @@ import dev.currant.bench.report.TextReport;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.ScenarioParser;
+import dev.currant.bench.stages.StageOptions;
 import dev.currant.server.config.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -176,6 +177,19 @@ final class BenchCommand implements Callable<Integer> {
       description = "Also write a self-contained page with charts to this file.")
   private @Nullable Path htmlFile;
 
+  @Option(
+      names = "--stages",
+      paramLabel = "N",
+      description = "Sample one in N reads, such as 100, and report the time in each stage.")
+  private @Nullable Integer stageSampleInterval;
+
+  @Option(
+      names = "--slow-reads",
+      paramLabel = "FILE",
+      description =
+          "Write the sampled reads of over 5 ms to this CSV file. A hub writes those of the nodes.")
+  private @Nullable Path slowReadFile;
+
   @ArgGroup(exclusive = false, heading = "Load from several processes, with --topology:%n")
   private @Nullable DistributedOptions distributed;
 
@@ -188,6 +202,7 @@ final class BenchCommand implements Callable<Integer> {
     if (processIndex == null) {
       output.printf("%s, seed %d%n", scenarioFile, seed).flush();
     }
+    var stages = new StageOptions(Objects.requireNonNullElse(stageSampleInterval, 0), slowReadFile);
     Measurements measurements;
     try (Deployment deployment =
         topologyFile == null
@@ -195,15 +210,16 @@ final class BenchCommand implements Callable<Integer> {
             : Deployment.attachCluster(
                 topologyFile, credentialOptions.findCredentials(topologyFile), scenario)) {
       if (distributed == null) {
-        measurements = new BenchmarkRun(scenario, deployment, seed, output).runScenario(startTime);
+        measurements =
+            new BenchmarkRun(scenario, deployment, seed, stages, output).runScenario(startTime);
       } else {
         DistributedPlan plan = distributed.createPlan(scenario, startTime);
         Address hub = distributed.parseHubAddress();
         if (processIndex != null) {
-          LoadProcess.runProcess(plan, deployment, hub, processIndex, output);
+          LoadProcess.runProcess(plan, deployment, hub, processIndex, stages, output);
           return 0;
         }
-        measurements = new Hub(plan, deployment, seed, output).mergeRun(hub);
+        measurements = new Hub(plan, deployment, seed, stages, output).mergeRun(hub);
       }
     }
     BenchmarkResult result = BenchmarkResult.evaluateRun(scenario, measurements);
@@ -236,6 +252,14 @@ final class BenchCommand implements Callable<Integer> {
     Set<Path> usedFiles = new HashSet<>(Set.of(scenarioFile.toAbsolutePath().normalize()));
     validateOutputFile("--json", jsonFile, usedFiles);
     validateOutputFile("--html", htmlFile, usedFiles);
+    validateOutputFile("--slow-reads", slowReadFile, usedFiles);
+    if (stageSampleInterval != null && stageSampleInterval < 1) {
+      throw new IllegalArgumentException(
+          "--stages is " + stageSampleInterval + "; it must be at least 1");
+    }
+    if (slowReadFile != null && stageSampleInterval == null) {
+      throw new IllegalArgumentException("--slow-reads needs --stages");
+    }
     if (distributed != null && topologyFile == null) {
       throw new IllegalArgumentException("--hub needs --topology");
     }

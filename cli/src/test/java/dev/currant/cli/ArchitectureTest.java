@@ -169,13 +169,27 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheSimulationUsesClientInternals() {
+  void onlyTheSimulationUsesClientInternalsOtherThanTraces() {
     noClasses()
         .that()
         .resideOutsideOfPackages("dev.currant.client..", "dev.currant.simulation..")
         .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("dev.currant.client.internal..")
+                .and(
+                    JavaClass.Predicates.resideOutsideOfPackage(
+                        "dev.currant.client.internal.trace")))
+        .check(PRODUCT_CLASSES);
+  }
+
+  @Test
+  void onlyTheBenchmarkUsesClientTraces() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.currant.client..", "dev.currant.bench..")
+        .should()
         .dependOnClassesThat()
-        .resideInAPackage("dev.currant.client.internal..")
+        .resideInAPackage("dev.currant.client.internal.trace")
         .check(PRODUCT_CLASSES);
   }
 

@@ -91,6 +91,12 @@ public final class NodeProbe {
     return requestText(address, credentials, DIGEST_TIMEOUT_MILLIS, "DIGEST");
   }
 
+  /** Returns the fields of one section of {@code INFO}. */
+  public static Map<String, String> requestInfo(
+      Address address, ClientCredentials credentials, String section) throws IOException {
+    return parseInfo(requestText(address, credentials, TIMEOUT_MILLIS, "INFO", section));
+  }
+
   /** Returns the reply to {@code CLIENT LIST}. */
   public static String requestClientList(Address address, ClientCredentials credentials)
       throws IOException {
@@ -149,9 +155,12 @@ public final class NodeProbe {
   }
 
   private static Map<String, String> readInfo(InputStream input) throws IOException {
+    return parseInfo(readBulkString(input, "INFO"));
+  }
+
+  private static Map<String, String> parseInfo(String text) {
     Map<String, String> fields = new LinkedHashMap<>();
-    readBulkString(input, "INFO")
-        .lines()
+    text.lines()
         .map(line -> line.split(":", 2))
         .filter(parts -> parts.length == 2)
         .forEach(parts -> fields.put(parts[0], parts[1]));

@@ -15,6 +15,11 @@ import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.GapSampler;
 import dev.currant.bench.series.TimeSeries;
+import dev.currant.bench.stages.NodeStages;
+import dev.currant.bench.stages.StageBucket;
+import dev.currant.bench.stages.StageOptions;
+import dev.currant.bench.stages.StageReport;
+import dev.currant.bench.stages.StageSampler;
 import dev.currant.history.HistoryChecker;
 import dev.currant.protocol.Slots;
 import java.io.IOException;
@@ -35,19 +40,30 @@ public final class BenchmarkRun {
   private final Scenario scenario;
   private final Deployment deployment;
   private final long seed;
+  private final StageOptions stageOptions;
   private final ProgressLog progress;
   private final SplittableRandom random;
   private final TaskGroup tasks = new TaskGroup();
   private final Analyzer analyzer;
   private final List<Integer> allRegions;
 
-  public BenchmarkRun(Scenario scenario, Deployment deployment, long seed, PrintWriter output) {
+  public BenchmarkRun(
+      Scenario scenario,
+      Deployment deployment,
+      long seed,
+      StageOptions stageOptions,
+      PrintWriter output) {
+    this.stageOptions = stageOptions;
     this.scenario = scenario;
     this.deployment = deployment;
     this.seed = seed;
     this.progress = new ProgressLog(output);
     this.random = new SplittableRandom(seed);
-    this.analyzer = new Analyzer(new HistoryChecker(scenario.selectSaleKeys()), null);
+    this.analyzer =
+        new Analyzer(
+            new HistoryChecker(scenario.selectSaleKeys()),
+            null,
+            new StageSampler(stageOptions, scenario.cluster().listRegions()));
     this.allRegions = IntStream.range(0, scenario.cluster().listRegions().size()).boxed().toList();
   }
 
@@ -107,8 +123,11 @@ public final class BenchmarkRun {
     Timeline timeline = progress.announceTimeline(scenario, startTime);
     GapSampler gaps = new GapSampler(deployment::probeNode, timeline);
     gaps.startSampling(deployment.readTopology(), scenario.cluster().shardCount(), tasks);
+    NodeStages nodeStages = new NodeStages(stageOptions, deployment::requestInfo);
+    nodeStages.startMeasurement(timeline, tasks);
     TrafficRun.Result result =
         run.sendTraffic(scenario.traffic(), clients, analyzer, timeline, random);
+    List<StageBucket> nodeBuckets = nodeStages.finishMeasurement();
     Integer differingShardCount = ReplicaComparison.compareReplicas(scenario, deployment, progress);
     int keyCount =
         scenario.traffic().stream()
@@ -145,6 +164,7 @@ public final class BenchmarkRun {
         null,
         result.generator().finishSales().stream()
             .map(part -> StockLedger.summarizeSale(List.of(part)))
-            .toList());
+            .toList(),
+        StageReport.summarizeBuckets(analyzer.getStages().finishSampling(), nodeBuckets));
   }
 }

@@ -21,6 +21,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +145,20 @@ public final class Deployment implements AutoCloseable {
 
   public NodeStatus probeNode(Topology.Node node) {
     return NodeProbe.probeNode(node.id(), node.getAddress(node.region()), credentials);
+  }
+
+  /** Returns the fields of one section of {@code INFO}, by the id of each node that replies. */
+  public Map<String, Map<String, String>> requestInfo(String section) {
+    Map<String, Map<String, String>> fieldsByNodeId = new TreeMap<>();
+    for (Topology.Node node : readTopology().listAllNodes()) {
+      try {
+        fieldsByNodeId.put(
+            node.id(), NodeProbe.requestInfo(node.getAddress(node.region()), credentials, section));
+      } catch (IOException _) {
+        // A fault may have stopped the node.
+      }
+    }
+    return fieldsByNodeId;
   }
 
   String requestDigest(Topology.Node node) throws IOException {

@@ -8,6 +8,7 @@ import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
 import dev.currant.bench.measure.StockLedger;
 import dev.currant.bench.series.TimeSeries;
+import dev.currant.bench.stages.StageReport;
 import dev.currant.history.HistoryReport;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,8 @@ public record Measurements(
     double serverCpuSeconds,
     TimeSeries series,
     @Nullable Double clockErrorMillis,
-    List<StockLedger.Summary> checkouts) {
+    List<StockLedger.Summary> checkouts,
+    StageReport stages) {
 
   /** Returns the rows that cover the whole run. */
   public Stream<RequestRow> streamTotals() {

@@ -104,6 +104,7 @@ public final class TrafficRun {
     timeline = runTimeline;
     RequestStatistics statistics = new RequestStatistics(scenario, timeline, faults.getPeriods());
     analyzer.setStatistics(statistics);
+    analyzer.getStages().setTimeline(timeline);
     LoadGenerator generator =
         LoadGenerator.startTraffic(traffic, clients, timeline, random.split(), tasks);
     List<CompletableFuture<Void>> events =

@@ -26,6 +26,8 @@ import dev.currant.client.internal.topology.TaskLoop;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyFetcher;
 import dev.currant.client.internal.topology.TopologyRefresher;
+import dev.currant.client.internal.trace.RequestTrace;
+import dev.currant.client.internal.trace.TraceableReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -39,7 +41,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
-public final class MultiplexingClient implements CurrantClient {
+public final class MultiplexingClient implements CurrantClient, TraceableReads {
   private static final long RELOAD_INTERVAL_NANOS = 1_000_000_000;
 
   private final ClientContext context;
@@ -123,8 +125,20 @@ public final class MultiplexingClient implements CurrantClient {
   }
 
   @Override
+  public CompletableFuture<ReadResult> getAsync(
+      byte[] key, RequestOptions options, @Nullable Consumer<RequestTrace> traceListener) {
+    return defaultSession.getAsync(key, options, traceListener);
+  }
+
+  @Override
   public CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options) {
     return defaultSession.getBatchAsync(keys, options);
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> getBatchAsync(
+      byte[][] keys, RequestOptions options, @Nullable Consumer<RequestTrace> traceListener) {
+    return defaultSession.getBatchAsync(keys, options, traceListener);
   }
 
   @Override

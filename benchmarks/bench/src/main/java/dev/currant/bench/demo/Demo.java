@@ -7,6 +7,7 @@ import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.bench.scenario.Traffic;
+import dev.currant.bench.stages.StageOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -147,7 +148,8 @@ public final class Demo {
       throws IOException, InterruptedException {
     output.printf("%n%s%nstarting the cluster%n", title).flush();
     try (Deployment deployment = Deployment.startLocalCluster(scenario, null)) {
-      return new BenchmarkRun(scenario, deployment, new SplittableRandom().nextLong(), output)
+      return new BenchmarkRun(
+              scenario, deployment, new SplittableRandom().nextLong(), StageOptions.NONE, output)
           .runScenario(null);
     }
   }

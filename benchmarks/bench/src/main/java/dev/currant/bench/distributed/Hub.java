@@ -13,6 +13,10 @@ import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.series.GapSampler;
 import dev.currant.bench.series.GapSeries;
 import dev.currant.bench.series.TimeSeries;
+import dev.currant.bench.stages.NodeStages;
+import dev.currant.bench.stages.StageBucket;
+import dev.currant.bench.stages.StageOptions;
+import dev.currant.bench.stages.StageReport;
 import dev.currant.history.MergedHistory;
 import dev.currant.server.config.Address;
 import java.io.IOException;
@@ -40,9 +44,16 @@ public final class Hub {
   private final DistributedPlan plan;
   private final Deployment deployment;
   private final long seed;
+  private final NodeStages nodeStages;
   private final ProgressLog progress;
 
-  public Hub(DistributedPlan plan, Deployment deployment, long seed, PrintWriter output) {
+  public Hub(
+      DistributedPlan plan,
+      Deployment deployment,
+      long seed,
+      StageOptions stageOptions,
+      PrintWriter output) {
+    this.nodeStages = new NodeStages(stageOptions, deployment::requestInfo);
     this.plan = plan;
     this.deployment = deployment;
     this.seed = seed;
@@ -94,19 +105,23 @@ public final class Hub {
     relay.publishTimeline(timeline);
     GapSampler gaps = new GapSampler(deployment::probeNode, timeline);
     gaps.startSampling(deployment.readTopology(), MAX_SAMPLED_SHARD_COUNT, tasks);
+    nodeStages.startMeasurement(timeline, tasks);
     tasks.waitForResult(relay.getAllEnded());
+    List<StageBucket> nodeBuckets = nodeStages.finishMeasurement();
+    nodeStages.writeSlowReads();
     List<GapSeries> gapSeries = gaps.stopSampling();
     Integer differingShardCount = ReplicaComparison.compareReplicas(scenario, deployment, progress);
     progress.printLine("verifying the keys by quorum reads");
     relay.allowFinalReads();
     tasks.waitForResult(allResults);
-    return mergeResults(results, timeline, gapSeries, differingShardCount);
+    return mergeResults(results, timeline, gapSeries, nodeBuckets, differingShardCount);
   }
 
   private Measurements mergeResults(
       List<ProcessResult> results,
       Timeline timeline,
       List<GapSeries> gaps,
+      List<StageBucket> nodeBuckets,
       @Nullable Integer differingShardCount) {
     RequestStatistics statistics = new RequestStatistics(plan.scenario(), timeline, List.of());
     Map<String, Long> errorCounts = new TreeMap<>();
@@ -148,7 +163,9 @@ public final class Hub {
             gaps,
             timeline),
         clockErrorNanos / 1e6,
-        summarizeSales(results));
+        summarizeSales(results),
+        StageReport.summarizeBuckets(
+            results.stream().flatMap(result -> result.stages().stream()).toList(), nodeBuckets));
   }
 
   private static List<StockLedger.Summary> summarizeSales(List<ProcessResult> results) {

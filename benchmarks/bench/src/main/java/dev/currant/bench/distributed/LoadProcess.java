@@ -11,6 +11,8 @@ import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.stages.StageOptions;
+import dev.currant.bench.stages.StageSampler;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.HistoryPart;
 import dev.currant.history.ReadCounter;
@@ -45,6 +47,7 @@ public final class LoadProcess {
       Deployment deployment,
       ProgressLog progress,
       int processIndex,
+      StageOptions stageOptions,
       Channel dataChannel,
       Channel clockChannel,
       TaskGroup tasks)
@@ -61,7 +64,11 @@ public final class LoadProcess {
     exchange = new WriteExchange(dataChannel, clock, writer);
     readCounter = new ReadCounter(timeNanos -> timeNanos + clock.getEstimate().offsetNanos());
     var part = new HistoryPart(scenario.catalog().keyCount(), writer::ownsIndex, readCounter);
-    analyzer = new Analyzer(new HistoryChecker(scenario.selectSaleKeys(), part), exchange);
+    analyzer =
+        new Analyzer(
+            new HistoryChecker(scenario.selectSaleKeys(), part),
+            exchange,
+            new StageSampler(stageOptions, scenario.cluster().listRegions()));
   }
 
   /** Runs one process of {@code plan}, until the hub has its result. */
@@ -70,6 +77,7 @@ public final class LoadProcess {
       Deployment deployment,
       Address hub,
       int processIndex,
+      StageOptions stageOptions,
       PrintWriter output)
       throws IOException, InterruptedException {
     if (processIndex < 0 || processIndex >= plan.processCount()) {
@@ -87,7 +95,14 @@ public final class LoadProcess {
             Channel.connectToHub(hub, new Channel.Hello(processIndex, false, fingerprint))) {
       dataChannel.sendResult(
           new LoadProcess(
-                  plan, deployment, progress, processIndex, dataChannel, clockChannel, tasks)
+                  plan,
+                  deployment,
+                  progress,
+                  processIndex,
+                  stageOptions,
+                  dataChannel,
+                  clockChannel,
+                  tasks)
               .connectAndRun());
     }
     progress.printLine("sent the result to the hub, which prints the verdict");
@@ -156,7 +171,8 @@ public final class LoadProcess {
         readCounter.buildCounts(),
         result.clientCpuSeconds(),
         clockErrorNanos,
-        result.generator().finishSales());
+        result.generator().finishSales(),
+        analyzer.getStages().finishSampling());
   }
 
   private void verifyKeys(BulkOperations bulk, BitSet keys)

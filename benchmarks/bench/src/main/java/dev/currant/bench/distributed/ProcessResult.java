@@ -4,6 +4,7 @@ import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestCounts;
 import dev.currant.bench.measure.StockLedger;
+import dev.currant.bench.stages.StageBucket;
 import dev.currant.history.HistoryReport;
 import dev.currant.history.ReadCounts;
 import java.util.List;
@@ -24,4 +25,5 @@ record ProcessResult(
     List<ReadCounts> readCounts,
     double cpuSeconds,
     long clockErrorNanos,
-    List<StockLedger.Part> checkouts) {}
+    List<StockLedger.Part> checkouts,
+    List<StageBucket> stages) {}

@@ -80,7 +80,7 @@ final class CheckoutSource {
                                 ceiling, parseCount(read.getValue()), read.getConfidence() == 1))
                 : client
                     .getStockClient(call)
-                    .readValues(new byte[][] {key})
+                    .readValues(new byte[][] {key}, /* timer= */ null)
                     .thenAccept(values -> ledger.recordRead(ceiling, parseCount(values[0]), true)));
   }
 

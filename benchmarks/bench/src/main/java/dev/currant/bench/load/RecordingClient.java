@@ -5,6 +5,8 @@ import dev.currant.bench.measure.ErrorCounter;
 import dev.currant.bench.measure.Recorder;
 import dev.currant.bench.measure.RequestSample;
 import dev.currant.bench.scenario.ClientMode;
+import dev.currant.bench.stages.ReadTimer;
+import dev.currant.bench.stages.StageSampler;
 import dev.currant.bench.stock.StockClient;
 import dev.currant.client.BatchResult;
 import dev.currant.client.BulkWriter;
@@ -16,6 +18,8 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
+import dev.currant.client.internal.trace.RequestTrace;
+import dev.currant.client.internal.trace.TraceableReads;
 import dev.currant.history.Operation;
 import dev.currant.history.ReadRecord;
 import dev.currant.history.WriteRecord;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,7 @@ final class RecordingClient implements AutoCloseable {
   private final Dataset dataset;
   private final Recorder recorder;
   private final ErrorCounter errors;
+  private final StageSampler stages;
   private final PlainReader plainReader;
   private final Map<ClientMode, StockClient> stockClients = new EnumMap<>(ClientMode.class);
 
@@ -64,7 +70,8 @@ final class RecordingClient implements AutoCloseable {
     this.dataset = dataset;
     this.recorder = analyzer.createRecorder();
     this.errors = analyzer.getErrors();
-    this.plainReader = new PlainReader(regionIndex, dataset, recorder, errors);
+    this.stages = analyzer.getStages();
+    this.plainReader = new PlainReader(regionIndex, dataset, recorder, errors, stages);
   }
 
   /** Takes over the client for calls in {@code mode}. Call it before any request is sent. */
@@ -115,15 +122,18 @@ final class RecordingClient implements AutoCloseable {
       Call call, int[] keyIndexes, ReadRecord.Mode mode) {
     byte[][] keys = dataset.createKeys(keyIndexes);
     BitSet shards = dataset.findShards(keys);
+    ReadTimer timer = call.trafficIndex() == RequestSample.UNMEASURED ? null : stages.sampleRead();
+    Consumer<RequestTrace> traceListener = timer == null ? null : timer::recordTrace;
+    TraceableReads reads = (TraceableReads) call.commands();
     long sentNanos = recorder.startRequest();
     CompletableFuture<@Nullable ReadResult[]> results =
         keys.length == 1
-            ? call.commands().getAsync(keys[0], call.options()).handle(this::unpackResult)
-            : call.commands()
-                .getBatchAsync(keys, call.options())
+            ? reads.getAsync(keys[0], call.options(), traceListener).handle(this::unpackResult)
+            : reads
+                .getBatchAsync(keys, call.options(), traceListener)
                 .handle((batch, failure) -> unpackBatch(batch, failure, keys.length));
     return results.whenComplete(
-        (items, _) -> recordRead(call, keyIndexes, mode, shards, sentNanos, items));
+        (items, _) -> recordRead(call, keyIndexes, mode, shards, sentNanos, timer, items));
   }
 
   /** Writes or deletes one key. The future holds the version, or {@link #FAILED}. */
@@ -246,6 +256,7 @@ final class RecordingClient implements AutoCloseable {
       ReadRecord.Mode mode,
       BitSet shards,
       long sentNanos,
+      @Nullable ReadTimer timer,
       @Nullable ReadResult[] items) {
     long receivedNanos = System.nanoTime();
     int failedCount = 0;
@@ -294,6 +305,18 @@ final class RecordingClient implements AutoCloseable {
             estimateCount,
             quorumCount,
             leaseCount));
+    if (timer != null) {
+      stages.addRead(
+          timer,
+          new StageSampler.Read(
+              "java",
+              regionIndex,
+              items.length,
+              failedCount > 0,
+              call.scheduledNanos(),
+              sentNanos,
+              receivedNanos));
+    }
   }
 
   private @Nullable ReadResult[] unpackResult(

@@ -1,5 +1,6 @@
 package dev.currant.bench.measure;
 
+import dev.currant.bench.stages.StageSampler;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.HistoryReport;
 import dev.currant.history.StaleInterval;
@@ -23,12 +24,15 @@ public final class Analyzer {
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
   private final List<Recorder.Batch> spareBatches = new CopyOnWriteArrayList<>();
   private final ErrorCounter errors = new ErrorCounter();
+  private final StageSampler stages;
   private final HistoryChecker checker;
   private final @Nullable RemoteHistory remoteHistory;
   private volatile @Nullable RequestStatistics statistics;
   private volatile boolean isDraining;
 
-  public Analyzer(HistoryChecker checker, @Nullable RemoteHistory remoteHistory) {
+  public Analyzer(
+      HistoryChecker checker, @Nullable RemoteHistory remoteHistory, StageSampler stages) {
+    this.stages = stages;
     this.checker = checker;
     this.remoteHistory = remoteHistory;
   }
@@ -38,6 +42,10 @@ public final class Analyzer {
     spareBatches.add(new Recorder.Batch());
     recorders.add(new Recorder());
     return recorders.getLast();
+  }
+
+  public StageSampler getStages() {
+    return stages;
   }
 
   public ErrorCounter getErrors() {

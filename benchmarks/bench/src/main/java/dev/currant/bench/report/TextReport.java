@@ -41,6 +41,7 @@ public final class TextReport {
     BreakdownTables breakdown = new BreakdownTables(regions, output);
     breakdown.printReadKinds(measurements.readKinds());
     breakdown.printClients(measurements.clients());
+    StageTables.printTables(measurements.stages(), output);
     printErrors();
     breakdown.printFailurePeriods(measurements.series());
     printFaults();

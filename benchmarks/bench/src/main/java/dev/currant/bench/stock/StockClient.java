@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.StockRouting;
+import dev.currant.bench.stages.ReadTimer;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.Address;
@@ -45,7 +46,7 @@ public final class StockClient implements AutoCloseable {
     }
   }
 
-  private record NodeConnections(ConnectionGroup reads, ConnectionGroup writes) {}
+  private record NodeConnections(String nodeId, ConnectionGroup reads, ConnectionGroup writes) {}
 
   private final StockConnector connector;
   private final StockRouting routing;
@@ -68,7 +69,8 @@ public final class StockClient implements AutoCloseable {
           .stream()
               .filter(node -> node.region().equals(region) && node.copyIndex() <= 1)
               .sorted(Comparator.comparingInt(Topology.Node::shard))
-              .forEachOrdered(node -> nodes.add(connectNode(node.getAddress(region), mode)));
+              .forEachOrdered(
+                  node -> nodes.add(connectNode(node.id(), node.getAddress(region), mode)));
     } catch (RuntimeException exception) {
       connector.close();
       throw exception;
@@ -81,13 +83,21 @@ public final class StockClient implements AutoCloseable {
         && String.valueOf(failure.getMessage()).matches("(UNAVAILABLE|BUSY) .*");
   }
 
-  /** The future holds each key's value, or null for a missing key. It fails if any command does. */
-  public CompletableFuture<byte[] @Nullable []> readValues(byte[][] keys) {
+  /**
+   * The future holds each key's value, or null for a missing key. It fails if any command does.
+   * {@code timer} is null unless the read is sampled.
+   */
+  public CompletableFuture<byte[] @Nullable []> readValues(
+      byte[][] keys, @Nullable ReadTimer timer) {
     byte[] @Nullable [] values = new byte[keys.length][];
     if (keys.length == 1) {
-      return findNode(keys[0])
-          .reads()
-          .sendCommand(connection -> connection.get(keys[0]))
+      NodeConnections node = findNode(keys[0]);
+      return node.reads()
+          .sendCommand(
+              connection ->
+                  timer == null
+                      ? connection.get(keys[0])
+                      : new TimedCommand(timer, node.nodeId()).sendGet(connection, keys[0]))
           .thenApply(
               value -> {
                 values[0] = value;
@@ -104,7 +114,7 @@ public final class StockClient implements AutoCloseable {
     }
     return CompletableFuture.allOf(
             itemIndexesByCommand.values().stream()
-                .map(itemIndexes -> sendMultiGet(keys, itemIndexes, values))
+                .map(itemIndexes -> sendMultiGet(keys, itemIndexes, values, timer))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> values);
   }
@@ -147,12 +157,16 @@ public final class StockClient implements AutoCloseable {
   }
 
   private CompletableFuture<Void> sendMultiGet(
-      byte[][] keys, IntList itemIndexes, byte[] @Nullable [] values) {
+      byte[][] keys, IntList itemIndexes, byte[] @Nullable [] values, @Nullable ReadTimer timer) {
     byte[][] commandKeys =
         itemIndexes.intStream().mapToObj(index -> keys[index]).toArray(byte[][]::new);
-    return findNode(commandKeys[0])
-        .reads()
-        .sendCommand(connection -> connection.mget(commandKeys))
+    NodeConnections node = findNode(commandKeys[0]);
+    return node.reads()
+        .sendCommand(
+            connection ->
+                timer == null
+                    ? connection.mget(commandKeys)
+                    : new TimedCommand(timer, node.nodeId()).sendMultiGet(connection, commandKeys))
         .thenAccept(
             items -> {
               for (int index = 0; index < itemIndexes.size(); index++) {
@@ -161,12 +175,13 @@ public final class StockClient implements AutoCloseable {
             });
   }
 
-  private NodeConnections connectNode(Address address, ClientMode mode) {
+  private NodeConnections connectNode(String nodeId, Address address, ClientMode mode) {
     ConnectionGroup reads =
         mode == ClientMode.POOL
             ? new ConnectionPool(connector.openConnections(address, POOL_CONNECTION_COUNT))
             : new ConnectionGroup.Pipelined(connector.openConnections(address, 1));
     return new NodeConnections(
+        nodeId,
         reads,
         mode == ClientMode.MIXED
             ? reads

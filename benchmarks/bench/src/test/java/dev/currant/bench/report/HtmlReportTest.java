@@ -15,6 +15,7 @@ import dev.currant.bench.series.RequestSeries;
 import dev.currant.bench.series.StaleWindowSeries;
 import dev.currant.bench.series.TimeSeries;
 import dev.currant.bench.series.TrafficPhase;
+import dev.currant.bench.stages.StageReport;
 import dev.currant.history.CalibrationBucket;
 import dev.currant.history.HistoryReport;
 import dev.currant.history.Promise;
@@ -183,7 +184,8 @@ class HtmlReportTest {
             0,
             series,
             null,
-            List.of());
+            List.of(),
+            StageReport.EMPTY);
     var scenario =
         ScenarioParser.parseScenario(
             "traffic: [{kind: standard, reads_per_s: 1}]", new Overrides());

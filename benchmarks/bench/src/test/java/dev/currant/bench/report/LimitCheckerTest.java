@@ -12,6 +12,7 @@ import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.bench.series.TimeSeries;
+import dev.currant.bench.stages.StageReport;
 import dev.currant.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +128,8 @@ class LimitCheckerTest {
             0,
             new TimeSeries(1, List.of(), List.of(), List.of(), List.of()),
             null,
-            List.of());
+            List.of(),
+            StageReport.EMPTY);
     BenchmarkResult result = BenchmarkResult.evaluateRun(scenario, measurements);
     List<String> missed =
         result.limits().stream().filter(limit -> !limit.isMet()).map(LimitResult::name).toList();

@@ -28,6 +28,8 @@ import dev.currant.client.internal.routing.ShardDispatcher;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.topology.SlotRoutes;
+import dev.currant.client.internal.trace.RequestTrace;
+import dev.currant.client.internal.trace.TraceableReads;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
@@ -45,13 +47,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
-public final class ClientSession implements Session {
+public final class ClientSession implements Session, TraceableReads {
   public final KeySequencer sequencer = new KeySequencer();
   public final SessionTokens tokens;
 
@@ -66,6 +69,12 @@ public final class ClientSession implements Session {
 
   @Override
   public CompletableFuture<ReadResult> getAsync(byte[] key, RequestOptions options) {
+    return getAsync(key, options, null);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getAsync(
+      byte[] key, RequestOptions options, @Nullable Consumer<RequestTrace> traceListener) {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return CompletableFuture.failedFuture(createKeySizeError(key));
     }
@@ -73,13 +82,22 @@ public final class ClientSession implements Session {
     ShardDispatcher dispatcher = getDispatcher(routes.findShardIndex(key));
     CacheReader cache = dispatcher.getCacheReader(options);
     ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
-    return hit != null
-        ? CompletableFuture.completedFuture(hit)
-        : submitRequest(routes, new ReadRequest(dispatcher, tokens, options, key, cache != null));
+    if (hit != null) {
+      return CompletableFuture.completedFuture(hit);
+    }
+    ReadRequest request = new ReadRequest(dispatcher, tokens, options, key, cache != null);
+    request.trace = RequestTrace.createTrace(traceListener);
+    return submitRequest(routes, request);
   }
 
   @Override
   public CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options) {
+    return getBatchAsync(keys, options, null);
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> getBatchAsync(
+      byte[][] keys, RequestOptions options, @Nullable Consumer<RequestTrace> traceListener) {
     if (keys.length > Limits.MAX_KEYS_PER_COMMAND) {
       return CompletableFuture.failedFuture(
           createSizeError("batch", keys.length, Limits.MAX_KEYS_PER_COMMAND, "keys"));
@@ -129,6 +147,7 @@ public final class ClientSession implements Session {
       ShardDispatcher dispatcher = getDispatcher(shardIndex);
       MultiGetRequest request = new MultiGetRequest(dispatcher, tokens, options, batch, keyIndexes);
       request.routes = routes;
+      request.trace = RequestTrace.createTrace(traceListener);
       dispatcher.submitRequest(request);
     }
     return batch.future;

@@ -186,6 +186,9 @@ public final class RequestSender {
       chunkEntries[entryCount++] = encoder.writer.getSize();
       chunkEntries[entryCount++] = tag;
       request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());
+      if (request.trace != null) {
+        request.trace.recordSend(attemptBit, nowNanos);
+      }
       encoder.encodeRequest(request, tag);
     }
     return entryCount;

@@ -184,6 +184,9 @@ public final class EventLoop implements IoThread.Task {
 
   private void completeCall(Request request, @Nullable CurrantException error) {
     listeners.recordRequest(request, error, clock);
+    if (request.trace != null) {
+      request.trace.finishTrace(clock.getNanos());
+    }
     request.completeCall(error);
   }
 
@@ -191,6 +194,11 @@ public final class EventLoop implements IoThread.Task {
   public long getNextIterationNanos() {
     plannedStartNanos = computeNextIterationNanos();
     hasUnreadInput = false;
+    return plannedStartNanos;
+  }
+
+  /** Returns when the current iteration was due at the latest. */
+  public long getPlannedStartNanos() {
     return plannedStartNanos;
   }
 

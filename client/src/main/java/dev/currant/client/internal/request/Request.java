@@ -11,6 +11,7 @@ import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.session.ShardToken;
 import dev.currant.client.internal.topology.SlotRoutes;
+import dev.currant.client.internal.trace.RequestTrace;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.KeyMetadata;
@@ -108,6 +109,9 @@ public abstract class Request extends RoutedRequest<Request> {
   private boolean isReplyShareable;
 
   public @Nullable CurrantException lastError;
+
+  /** Null unless a benchmark has sampled this read. */
+  public @Nullable RequestTrace trace;
 
   /** The answers that came with a type or a deadline. */
   private @Nullable IdentityHashMap<ReadResult, KeyAttributes> attributesByAnswer;

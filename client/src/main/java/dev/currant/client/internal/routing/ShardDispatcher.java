@@ -234,6 +234,9 @@ public final class ShardDispatcher
 
   @Override
   public void startRequest(Request request, long nowNanos) {
+    if (request.trace != null) {
+      request.trace.startNanos = nowNanos;
+    }
     followTopology();
     router.addRequest(
         request,
@@ -294,6 +297,10 @@ public final class ShardDispatcher
   @Override
   public void handleReply(
       Request request, Node node, @Nullable CurrantException error, long nowNanos) {
+    if (request.trace != null && !request.finished) {
+      request.trace.recordReply(
+          node.attemptBit, node.getNodeId(), loop.getPlannedStartNanos(), nowNanos);
+    }
     boolean succeeded = error == null || error.equals(Request.OLDER_VERSION_ERROR);
     boolean leavesRegion = router.recordReply(request, node, succeeded, nowNanos);
     if (!node.isLocal() && !request.finished) {
@@ -450,7 +457,14 @@ public final class ShardDispatcher
 
   @Override
   public void sendDuplicate(Request read, Node node, long nowNanos) {
-    node.enqueueRequest(read);
+    enqueueAttempt(read, node, nowNanos);
+  }
+
+  private static void enqueueAttempt(Request request, Node node, long nowNanos) {
+    if (request.trace != null) {
+      request.trace.recordEnqueue(nowNanos);
+    }
+    node.enqueueRequest(request);
   }
 
   /**
@@ -477,7 +491,7 @@ public final class ShardDispatcher
   public void ensureAttempt(Request request, Node node, long nowNanos) {
     boolean remote = !node.isLocal();
     if ((request.attemptMask & node.attemptBit) == 0) {
-      node.enqueueRequest(request);
+      enqueueAttempt(request, node, nowNanos);
       if (!remote) {
         lastLocalAttemptNanos = nowNanos;
       } else if (request.isRead() || selector.getLocalVoter() != null) {

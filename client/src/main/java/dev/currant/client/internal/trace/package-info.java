@@ -1,0 +1,2 @@
+/** The times of sampled reads, for the benchmark. See journal/read-stages.md. */
+package dev.currant.client.internal.trace;
