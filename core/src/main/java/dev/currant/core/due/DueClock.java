@@ -9,13 +9,25 @@ import dev.currant.core.time.Times;
  * thread; the queries are thread-safe.
  */
 public final class DueClock {
-  /**
-   * Each vote that this replica has not applied, for an entry that is stamped above {@code
-   * streamStartClock}, matures at or after the local time {@code safeUntilNanos}.
-   */
-  private record VoteCoverage(long safeUntilNanos, long streamStartClock) {}
+  /** See {@link #setVoteCoverage}. */
+  static final class VoteCoverage {
+    private static final VoteCoverage NONE = new VoteCoverage(new long[0], Long.MAX_VALUE);
 
-  private volatile VoteCoverage coverage = new VoteCoverage(Times.DISTANT_PAST, Long.MAX_VALUE);
+    private final long[] safeUntilNanos;
+    private final long streamStartClock;
+
+    private VoteCoverage(long[] safeUntilNanos, long streamStartClock) {
+      this.safeUntilNanos = safeUntilNanos;
+      this.streamStartClock = streamStartClock;
+    }
+
+    /** Returns whether the voter's vote for {@code stamp} is applied if it matured before then. */
+    boolean coversVote(int voterIndex, long stamp, long nanos) {
+      return stamp > streamStartClock && nanos <= safeUntilNanos[voterIndex];
+    }
+  }
+
+  private volatile VoteCoverage coverage = VoteCoverage.NONE;
   private volatile long lostNanos;
   private long latestBoundNanos = Times.DISTANT_PAST;
 
@@ -24,9 +36,17 @@ public final class DueClock {
     lostNanos += nanos;
   }
 
-  /** See {@link VoteCoverage}. */
-  public void setVoteCoverage(long safeUntilNanos, long streamStartClock) {
+  /**
+   * Declares that each vote that this replica has not applied, for an entry that is stamped above
+   * {@code streamStartClock}, matures at or after its voter's element of {@code safeUntilNanos}.
+   * The caller must not modify the array afterwards.
+   */
+  public void setVoteCoverage(long[] safeUntilNanos, long streamStartClock) {
     coverage = new VoteCoverage(safeUntilNanos, streamStartClock);
+  }
+
+  public void withdrawVoteCoverage() {
+    coverage = VoteCoverage.NONE;
   }
 
   public long convertToContinuous(long localNanos) {
@@ -53,9 +73,7 @@ public final class DueClock {
     return convertToLocal(continuousNanos) <= nanos;
   }
 
-  /** Returns whether every vote for {@code stamp} that matured before {@code nanos} is applied. */
-  boolean hasAllMatureVotes(long stamp, long nanos) {
-    VoteCoverage current = coverage;
-    return nanos <= current.safeUntilNanos && stamp > current.streamStartClock;
+  VoteCoverage getVoteCoverage() {
+    return coverage;
   }
 }

@@ -4,6 +4,7 @@ import static dev.currant.core.time.Times.DISTANT_FUTURE;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * What this replica knows about the instant at which one entry or batch takes effect. Arguments are
@@ -18,21 +19,20 @@ public final class DueTime {
   private final int writeQuorum;
 
   /** By voter, in continuous time: when its vote matures at the earliest. */
-  private final long[] earliestMaturities;
+  private final AtomicLongArray earliestMaturities;
 
   private final long[] latestMaturities;
   private volatile long earliestDueNanos = DISTANT_PAST;
   private volatile long latestDueNanos = DISTANT_FUTURE;
-  private volatile long earliestQuorumNanos = DISTANT_FUTURE;
   private volatile long settleNanos = DISTANT_FUTURE;
 
   public DueTime(DueClock clock, long stamp, int replicaCount, int writeQuorum) {
     this.clock = clock;
     this.stamp = stamp;
     this.writeQuorum = writeQuorum;
-    this.earliestMaturities = new long[replicaCount];
-    Arrays.fill(earliestMaturities, DISTANT_FUTURE);
-    this.latestMaturities = earliestMaturities.clone();
+    this.latestMaturities = new long[replicaCount];
+    Arrays.fill(latestMaturities, DISTANT_FUTURE);
+    this.earliestMaturities = new AtomicLongArray(latestMaturities);
   }
 
   /** Narrows the bounds of the due time that the coordinator chose. */
@@ -48,10 +48,13 @@ public final class DueTime {
 
   /** Records the bounds of a vote's maturity. Of a repeated vote, the first maturity counts. */
   public void recordVote(int voterIndex, long earliestNanos, long latestNanos) {
-    earliestMaturities[voterIndex] =
-        Math.min(earliestMaturities[voterIndex], clock.registerBound(earliestNanos));
+    earliestMaturities.accumulateAndGet(voterIndex, clock.registerBound(earliestNanos), Math::min);
+    lowerLatestMaturity(voterIndex, latestNanos);
+  }
+
+  /** Narrows only the upper bound of a recorded vote's maturity. */
+  public void lowerLatestMaturity(int voterIndex, long latestNanos) {
     latestMaturities[voterIndex] = Math.min(latestMaturities[voterIndex], latestNanos);
-    earliestQuorumNanos = findQuorumNanos(earliestMaturities, ~0);
   }
 
   /** The vote keeps its lower bound, since another copy may still count it. */
@@ -92,12 +95,22 @@ public final class DueTime {
 
   /** Returns false if the entry was neither acknowledged nor settled anywhere by {@code nanos}. */
   public boolean mayHaveTakenEffect(long nanos) {
-    // A vote is recorded before the coverage includes it, so the coverage is read first.
     return clock.mayHavePassed(earliestDueNanos, nanos)
-        && (!isKnown()
-            || !clock.hasAllMatureVotes(stamp, nanos)
-            || clock.mayHavePassed(earliestQuorumNanos, nanos)
-            || settleNanos <= nanos);
+        && (!isKnown() || countPossiblyMatureVotes(nanos) >= writeQuorum || settleNanos <= nanos);
+  }
+
+  /** A voter whose watermark does not reach {@code nanos} may have voted at any time. */
+  private int countPossiblyMatureVotes(long nanos) {
+    // A vote is recorded before the coverage includes it, so the coverage is read first.
+    DueClock.VoteCoverage coverage = clock.getVoteCoverage();
+    int voteCount = 0;
+    for (int index = 0; index < latestMaturities.length; index++) {
+      if (!coverage.coversVote(index, stamp, nanos)
+          || clock.mayHavePassed(earliestMaturities.get(index), nanos)) {
+        voteCount++;
+      }
+    }
+    return voteCount;
   }
 
   /** Returns the Wth lowest of the {@code maturities} in {@code voterMask}. */

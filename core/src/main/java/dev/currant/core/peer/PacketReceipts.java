@@ -76,6 +76,13 @@ public final class PacketReceipts {
         : causalNanos;
   }
 
+  /** Returns whether a later packet may lower the results of {@link #convertToLatest}. */
+  public boolean isNewestPacketLate(long nowNanos) {
+    return !clock.hasOffset(nowNanos)
+        || newestReport == WindowedMaximum.EMPTY
+        || !clock.isTimely(newestSample, nowNanos);
+  }
+
   public PeerStatus createStatus(
       HeartbeatMode heartbeatMode,
       boolean hasReads,

@@ -15,9 +15,13 @@ import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Versions;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,15 @@ final class DueTimes {
   /** A vote's delay is remembered for one to two of these. */
   private static final long VOTE_DELAY_PERIOD_NANOS = 5 * Times.SECOND;
 
+  /** Exceeds the usual time from a vote to its due time. */
+  private static final long LATE_RECORD_MEMORY_NANOS = Times.SECOND / 2;
+
+  private record LateRecord(
+      DueTime dueTime, Peer peer, EntryRecord record, boolean counted, long arrivalNanos) {}
+
+  /** By voter: the records for {@link #narrowLateBounds}. */
+  private final List<ArrayDeque<LateRecord>> lateRecords;
+
   /** By voter: how much longer than a round trip its votes for this replica's writes took. */
   private final WindowedMaximum[] voteDelays;
 
@@ -57,6 +70,8 @@ final class DueTimes {
     Arrays.fill(lastPauseNanosByVoter, DISTANT_PAST);
     this.voteDelays = new WindowedMaximum[local.config.replicaCount()];
     Arrays.setAll(voteDelays, _ -> new WindowedMaximum(VOTE_DELAY_PERIOD_NANOS));
+    this.lateRecords =
+        Stream.generate(ArrayDeque<LateRecord>::new).limit(local.config.replicaCount()).toList();
     this.clock = local.recentVersions.clock;
   }
 
@@ -88,8 +103,17 @@ final class DueTimes {
   private static void receiveBounds(DueTime dueTime, Peer peer, EntryRecord record, long nowNanos) {
     DueBounds bounds = record.dueBounds();
     if (bounds != null && bounds.hasDueTime()) {
+      dueTime.narrowBounds(
+          convertToEarliest(peer, bounds.earliestNanos(), nowNanos), DISTANT_FUTURE);
+      receiveLatestBound(dueTime, peer, bounds, nowNanos);
+    }
+  }
+
+  private static void receiveLatestBound(
+      DueTime dueTime, Peer peer, DueBounds bounds, long nowNanos) {
+    if (bounds.hasDueTime()) {
       long latestNanos = convertToLatest(peer, bounds.latestNanos(), nowNanos);
-      dueTime.narrowBounds(convertToEarliest(peer, bounds.earliestNanos(), nowNanos), latestNanos);
+      dueTime.narrowBounds(DISTANT_PAST, latestNanos);
       if (bounds.settles()) {
         dueTime.markSettled(latestNanos);
       }
@@ -117,6 +141,42 @@ final class DueTimes {
               : DISTANT_FUTURE);
     }
     dueTime.countVotes(peers.getCountableVoterMask());
+    if (record.dueBounds() != null
+        && peer.receipts.isNewestPacketLate(nowNanos)
+        && local.recentVersions.hasTokenlessReads(nowNanos)) {
+      lateRecords
+          .get(peer.index)
+          .add(new LateRecord(dueTime, peer, record.dropPayload(), counted, nowNanos));
+    }
+  }
+
+  /**
+   * A late packet may follow a stop of its sender's clock, so its upper bounds are as much too late.
+   * The next timely packet excludes that stop, and this converts them again.
+   */
+  void narrowLateBounds(long nowNanos) {
+    for (Peer peer : peers) {
+      ArrayDeque<LateRecord> records = lateRecords.get(peer.index);
+      boolean isTimely = !records.isEmpty() && !peer.receipts.isNewestPacketLate(nowNanos);
+      while (!records.isEmpty()
+          && (isTimely || records.element().arrivalNanos < nowNanos - LATE_RECORD_MEMORY_NANOS)) {
+        LateRecord late = records.remove();
+        if (isTimely && late.peer.equals(peer)) {
+          narrowLatestBounds(late, nowNanos);
+        }
+      }
+    }
+  }
+
+  private void narrowLatestBounds(LateRecord late, long nowNanos) {
+    DueBounds bounds = Objects.requireNonNull(late.record.dueBounds());
+    receiveLatestBound(late.dueTime, late.peer, bounds, nowNanos);
+    if (late.counted && late.record.isTimedVote()) {
+      long maturityNanos = late.record.maturityNanos() - bounds.excessNanos();
+      late.dueTime.lowerLatestMaturity(
+          late.peer.index, convertToLatest(late.peer, maturityNanos, nowNanos));
+    }
+    late.dueTime.countVotes(peers.getCountableVoterMask());
   }
 
   /**

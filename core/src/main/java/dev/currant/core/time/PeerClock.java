@@ -56,6 +56,7 @@ public final class PeerClock {
   private long reportedNanos = Times.DISTANT_PAST;
 
   private long confirmedNanos = Times.DISTANT_PAST;
+  private long timelyExchangeNanos = Times.DISTANT_PAST;
 
   // The adopted values, or those of the latest suspension. A further stop shows against these.
   private long baselineSample;
@@ -202,12 +203,25 @@ public final class PeerClock {
    * was sent to it at {@code echoNanos}.
    */
   public void recordExchange(long echoNanos, long echoSample, long sendNanos, long nowNanos) {
+    if (matchesBaselineReport(echoSample, nowNanos) && isTimely(sendNanos - nowNanos, nowNanos)) {
+      timelyExchangeNanos = nowNanos;
+    }
     if (isSuspended()
         && echoNanos > suspendedNanos
         && echoSample >= adoptedReport - getMaxShiftNanos(nowNanos)
         && sendNanos - nowNanos >= adoptedSample - getMaxShiftNanos(nowNanos)) {
       resumablePeerNanos = Math.min(resumablePeerNanos, sendNanos);
     }
+  }
+
+  /** Returns when the last exchange ended that was no slower than usual in either direction. */
+  public long getTimelyExchangeNanos() {
+    return timelyExchangeNanos;
+  }
+
+  /** Returns whether the packet with {@code sample} took no longer than usual. */
+  public boolean isTimely(long sample, long nowNanos) {
+    return baselineSample - sample <= getMaxShiftNanos(nowNanos);
   }
 
   /**
@@ -275,11 +289,10 @@ public final class PeerClock {
    * follow a stop of the peer's clock that the peer has not noticed yet.
    */
   public long getLowestOffsetAtSample(long sample, long nowNanos) {
-    long lateNanos = baselineSample - sample;
-    if (lateNanos <= getMaxShiftNanos(nowNanos)) {
+    if (isTimely(sample, nowNanos)) {
       return computeLowestOffset(Math.min(adoptedSample, sample), nowNanos);
     }
-    long lowestOffset = getLowestOffset(nowNanos) - lateNanos;
+    long lowestOffset = getLowestOffset(nowNanos) - (baselineSample - sample);
     // A faster link hides a part of the stop, but wall clocks that agree show all of it.
     long slackNanos = clockErrorNanos + getDrift(nowNanos);
     return newestWallEstimate >= sample - slackNanos
@@ -308,9 +321,14 @@ public final class PeerClock {
    * although it may only be a slower link.
    */
   public long getHighestPromiseOffset(long nowNanos) {
+    return getHighestOffset(nowNanos) + getReportFallNanos(nowNanos);
+  }
+
+  /** Returns the fall of the peer's report, as far as no rise of the samples explains it. */
+  public long getReportFallNanos(long nowNanos) {
     long unseenRiseNanos =
         baselineReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
-    return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
+    return Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
   }
 
   private boolean matchesBaselineReport(long report, long nowNanos) {
