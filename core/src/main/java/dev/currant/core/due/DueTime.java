@@ -3,6 +3,7 @@ package dev.currant.core.due;
 import static dev.currant.core.time.Times.DISTANT_FUTURE;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 
+import dev.currant.core.wire.VoteDeferral;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -24,6 +25,7 @@ public final class DueTime {
   private final long[] latestMaturities;
   private volatile long earliestDueNanos = DISTANT_PAST;
   private volatile long latestDueNanos = DISTANT_FUTURE;
+  private volatile VoteDeferral deferral = VoteDeferral.NONE;
   private volatile long settleNanos = DISTANT_FUTURE;
 
   public DueTime(DueClock clock, long stamp, int replicaCount, int writeQuorum) {
@@ -35,9 +37,19 @@ public final class DueTime {
     this.earliestMaturities = new AtomicLongArray(latestMaturities);
   }
 
+  /** Call this before {@link #narrowBounds}. Every record with the due time has the same value. */
+  public void setDeferral(VoteDeferral deferral) {
+    this.deferral = deferral;
+  }
+
+  public VoteDeferral getDeferral() {
+    return deferral;
+  }
+
   /** Narrows the bounds of the due time that the coordinator chose. */
   public void narrowBounds(long earliestNanos, long latestNanos) {
-    long continuousNanos = clock.registerBound(earliestNanos);
+    long delayNanos = deferral.getShortestDelayNanos();
+    long continuousNanos = clock.registerBound(earliestNanos + delayNanos) - delayNanos;
     if (continuousNanos > earliestDueNanos) {
       earliestDueNanos = continuousNanos;
     }
@@ -64,7 +76,11 @@ public final class DueTime {
 
   /** Derives {@link #getSettleNanos} from the votes of the replicas in {@code voterMask}. */
   public void countVotes(int voterMask) {
-    markSettled(Math.max(latestDueNanos, findQuorumNanos(latestMaturities, voterMask)));
+    markSettled(Math.max(latestDueNanos, findQuorumNanos(voterMask & ~deferral.voterMask())));
+    if (deferral.voterMask() != 0) {
+      markSettled(
+          Math.max(latestDueNanos + deferral.getLongestDelayNanos(), findQuorumNanos(voterMask)));
+    }
   }
 
   /** Records that the entry has taken effect by {@code nanos}. */
@@ -103,23 +119,28 @@ public final class DueTime {
   private int countPossiblyMatureVotes(long nanos) {
     // A vote is recorded before the coverage includes it, so the coverage is read first.
     DueClock.VoteCoverage coverage = clock.getVoteCoverage();
+    VoteDeferral activeDeferral =
+        clock.mayHavePassed(earliestDueNanos + deferral.getShortestDelayNanos(), nanos)
+            ? VoteDeferral.NONE
+            : deferral;
     int voteCount = 0;
     for (int index = 0; index < latestMaturities.length; index++) {
-      if (!coverage.coversVote(index, stamp, nanos)
-          || clock.mayHavePassed(earliestMaturities.get(index), nanos)) {
+      if (!activeDeferral.includesVoter(index)
+          && (!coverage.coversVote(index, stamp, nanos)
+              || clock.mayHavePassed(earliestMaturities.get(index), nanos))) {
         voteCount++;
       }
     }
     return voteCount;
   }
 
-  /** Returns the Wth lowest of the {@code maturities} in {@code voterMask}. */
-  private long findQuorumNanos(long[] maturities, int voterMask) {
+  /** Returns the Wth lowest of {@link #latestMaturities} in {@code voterMask}. */
+  private long findQuorumNanos(int voterMask) {
     long quorumNanos = DISTANT_FUTURE;
-    for (long candidateNanos : maturities) {
+    for (long candidateNanos : latestMaturities) {
       int matureCount = 0;
-      for (int index = 0; index < maturities.length; index++) {
-        matureCount += maturities[index] <= candidateNanos ? (voterMask >> index) & 1 : 0;
+      for (int index = 0; index < latestMaturities.length; index++) {
+        matureCount += latestMaturities[index] <= candidateNanos ? (voterMask >> index) & 1 : 0;
       }
       if (matureCount >= writeQuorum) {
         quorumNanos = Math.min(quorumNanos, candidateNanos);

@@ -78,6 +78,27 @@ public final class VersionSelector {
     }
   }
 
+  /**
+   * Runs {@code selection}, which calls {@link #selectVersion} again. Its result replaces the
+   * previous one, and overwrites {@code row}, only if it is a lower version with a value and no
+   * deadline.
+   */
+  public void lowerSelection(Runnable selection, Row row) {
+    RecentVersion previous = selected;
+    if (previous == null) {
+      return;
+    }
+    selection.run();
+    if (selected != null
+        && selected.version < previous.version
+        && selected.row.getValue() != null
+        && !selected.row.getAttributes().hasDeadline()) {
+      copySelectedRow(row);
+    } else {
+      selected = previous;
+    }
+  }
+
   /** Returns what the read waits for if the selected version is not settled. */
   public WaitReason getWaitReason() {
     return selected != null && selected.dueTime != null && selected.dueTime.isKnown()

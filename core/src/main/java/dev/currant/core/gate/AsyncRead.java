@@ -424,7 +424,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (selector != null) {
       beginWait(selector.getWaitReason());
       context.unsettledReads.addRead(
-          selector::computeSettleNanos,
+          () -> computeSettleNanos(selector),
           arrivalNanos + options.timeoutNanos,
           () -> {
             selector.recordAnswer();
@@ -434,6 +434,18 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else {
       answerOnceExpiryIsCertain();
     }
+  }
+
+  /**
+   * Later watermarks and bounds can show that the selected version had not taken effect at the
+   * start. The accepted row is then replaced, unless that would need the checks of a deadline or a
+   * purge again.
+   */
+  private long computeSettleNanos(VersionSelector selector) {
+    if (selector.computeSettleNanos() > context.shared.local.getNowNanos() && !isPastDeadline) {
+      selector.lowerSelection(() -> check.selectVersion(selector, options, minVersion), result.row);
+    }
+    return selector.computeSettleNanos();
   }
 
   private void scoreAgain(WaitingRead.Permit permit) {

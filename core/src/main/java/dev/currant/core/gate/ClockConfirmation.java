@@ -2,6 +2,7 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.due.DueClock;
+import dev.currant.core.due.RecentVersions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -23,6 +24,7 @@ final class ClockConfirmation {
   private final PeerSet peers;
   private final ReadReplicaGates readReplicaGates;
   private final DueClock dueClock;
+  private final RecentVersions recentVersions;
   private final HybridClock clock;
   private final OscillatorGain oscillatorGain;
   private final long toleranceNanos;
@@ -41,6 +43,7 @@ final class ClockConfirmation {
     this.clock = local.clock;
     this.oscillatorGain = new OscillatorGain(clock.getWallOffsetNanos(), local.getNowNanos());
     this.dueClock = dueClock;
+    this.recentVersions = local.recentVersions;
     this.peers = peers;
     this.readReplicaGates = readReplicaGates;
     this.toleranceNanos = config.clockErrorNanos() / 2;
@@ -83,11 +86,16 @@ final class ClockConfirmation {
     }
   }
 
-  /** Returns the latest time that keeps the promises of every live peer convertible. */
+  /**
+   * Returns the latest time that keeps the promises of every live peer convertible. A stalled peer
+   * that is left out has no convertible due times for a round trip after its stall, which delays
+   * reads without a token.
+   */
   private long findCandidateNanos(long nowNanos) {
+    boolean includesStalledPeers = recentVersions.hasTokenlessReads(nowNanos);
     long earliestNanos = Times.DISTANT_FUTURE;
     for (Peer peer : peers) {
-      if (peer.hasRecentEcho(nowNanos)) {
+      if (includesStalledPeers ? peer.isEchoingVoter(nowNanos) : peer.hasRecentEcho(nowNanos)) {
         earliestNanos = Math.min(earliestNanos, peer.getCoveredNanos());
       }
     }

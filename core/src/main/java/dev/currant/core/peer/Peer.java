@@ -261,7 +261,12 @@ public final class Peer {
 
   /** Returns whether packets flow in both directions, so that the peer's promises can be useful. */
   public boolean hasRecentEcho(long nowNanos) {
-    return !isSuspectedVoter(nowNanos)
+    return !isSuspectedVoter(nowNanos) && isEchoingVoter(nowNanos);
+  }
+
+  /** As {@link #hasRecentEcho}, but stays true during a short stall of the peer. */
+  public boolean isEchoingVoter(long nowNanos) {
+    return isReachableVoter(nowNanos)
         && nowNanos - getEchoNanos() < roundTripNanos + SILENCE_TIMEOUT_NANOS;
   }
 

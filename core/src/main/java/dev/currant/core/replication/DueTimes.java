@@ -11,41 +11,17 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
-import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the due times of this replica's writes, and converts due times between the records and
- * {@link DueTime}. Owned by the replica thread.
- */
+/** Converts due times between the records and {@link DueTime}. Owned by the replica thread. */
 final class DueTimes {
-  /**
-   * For a batch, and while a voter is silent, no copy can tell whether a late vote has delayed a
-   * write, so reads wait for that vote. This much more lead covers a slow flush or a lost packet.
-   */
-  private static final long DEGRADED_LEAD_NANOS = 10 * Times.MILLISECOND;
-
-  private static final long MAX_PERIOD_NANOS = 20 * Times.MILLISECOND;
-
-  /** A voter whose watermark is this late has paused, rather than lost a packet. */
-  private static final long MIN_PAUSE_NANOS = 15 * Times.MILLISECOND;
-
-  /** It may well pause again, and reads would then wait for the vote that a due time expects. */
-  private static final long PAUSE_MEMORY_NANOS = 2 * Times.SECOND;
-
-  /** A vote's delay is remembered for one to two of these. */
-  private static final long VOTE_DELAY_PERIOD_NANOS = 5 * Times.SECOND;
-
   /** Exceeds the usual time from a vote to its due time. */
   private static final long LATE_RECORD_MEMORY_NANOS = Times.SECOND / 2;
 
@@ -55,10 +31,7 @@ final class DueTimes {
   /** By voter: the records for {@link #narrowLateBounds}. */
   private final List<ArrayDeque<LateRecord>> lateRecords;
 
-  /** By voter: how much longer than a round trip its votes for this replica's writes took. */
-  private final WindowedMaximum[] voteDelays;
-
-  private final long[] lastPauseNanosByVoter;
+  private final DueTimePolicy policy;
   private final LocalReplica local;
   private final PeerSet peers;
   private final DueClock clock;
@@ -66,10 +39,7 @@ final class DueTimes {
   DueTimes(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
-    this.lastPauseNanosByVoter = new long[local.config.replicaCount()];
-    Arrays.fill(lastPauseNanosByVoter, DISTANT_PAST);
-    this.voteDelays = new WindowedMaximum[local.config.replicaCount()];
-    Arrays.setAll(voteDelays, _ -> new WindowedMaximum(VOTE_DELAY_PERIOD_NANOS));
+    this.policy = new DueTimePolicy(local, peers);
     this.lateRecords =
         Stream.generate(ArrayDeque<LateRecord>::new).limit(local.config.replicaCount()).toList();
     this.clock = local.recentVersions.clock;
@@ -103,6 +73,7 @@ final class DueTimes {
   private static void receiveBounds(DueTime dueTime, Peer peer, EntryRecord record, long nowNanos) {
     DueBounds bounds = record.dueBounds();
     if (bounds != null && bounds.hasDueTime()) {
+      dueTime.setDeferral(bounds.deferral());
       dueTime.narrowBounds(
           convertToEarliest(peer, bounds.earliestNanos(), nowNanos), DISTANT_FUTURE);
       receiveLatestBound(dueTime, peer, bounds, nowNanos);
@@ -151,8 +122,8 @@ final class DueTimes {
   }
 
   /**
-   * A late packet may follow a stop of its sender's clock, so its upper bounds are as much too late.
-   * The next timely packet excludes that stop, and this converts them again.
+   * A late packet may follow a stop of its sender's clock, so its upper bounds are as much too
+   * late. The next timely packet excludes that stop, and this converts them again.
    */
   void narrowLateBounds(long nowNanos) {
     for (Peer peer : peers) {
@@ -185,29 +156,21 @@ final class DueTimes {
    */
   void recordOwnVote(InFlightEntry inFlight, DueTime dueTime, long maturityNanos, long nowNanos) {
     if (!inFlight.gating && dueTime.getSettleNanos() == DISTANT_FUTURE) {
-      inFlight.dueChoiceNanos = nowNanos;
-      // Peers that got the entry without a due time may have committed and returned it since.
-      long dueNanos =
-          inFlight.sentBeforeVote
-              ? inFlight.arrivalNanos
-              : chooseDueNanos(inFlight.getPayload(), maturityNanos, nowNanos);
-      dueTime.narrowBounds(inFlight.sentBeforeVote ? DISTANT_PAST : dueNanos, dueNanos);
+      if (inFlight.sentBeforeVote) {
+        // Peers that got the entry without a due time may have committed and returned it since.
+        dueTime.narrowBounds(DISTANT_PAST, inFlight.arrivalNanos);
+      } else {
+        policy.chooseDueTime(dueTime, inFlight.getPayload(), maturityNanos, nowNanos);
+      }
     }
     dueTime.recordVote(local.config.replicaIndex(), maturityNanos, maturityNanos);
     dueTime.countVotes(peers.getCountableVoterMask());
     // A copy that gets the row without these times waits for the longest reported hold instead.
-    long dueNanos = dueTime.isKnown() ? dueTime.getLatestDueNanos() : DISTANT_PAST;
+    long dueNanos =
+        dueTime.isKnown()
+            ? dueTime.getLatestDueNanos() + dueTime.getDeferral().getLongestDelayNanos()
+            : DISTANT_PAST;
     local.recentInstalls.recordOwnHold(Math.max(maturityNanos, dueNanos) - nowNanos, nowNanos);
-  }
-
-  /**
-   * Call this for the first vote of {@code voter}. No lead covers a delay above the longest hold.
-   */
-  void recordVoteDelay(InFlightEntry inFlight, Peer voter, long nowNanos) {
-    long delayNanos = nowNanos - inFlight.dueChoiceNanos - voter.getRoundTripNanos();
-    if (inFlight.dueChoiceNanos != DISTANT_PAST && delayNanos <= local.config.maxHoldNanos()) {
-      voteDelays[voter.index].addSample(delayNanos, nowNanos);
-    }
   }
 
   DueBounds describeBounds(DueTime dueTime, long excessNanos) {
@@ -216,72 +179,8 @@ final class DueTimes {
         clock.convertToLocal(dueTime.getEarliestDueNanos()),
         settles ? dueTime.getSettleNanos() : dueTime.getLatestDueNanos(),
         settles,
-        excessNanos);
-  }
-
-  /** Writers wait longer than their votes need only while some member has reads without a token. */
-  private long chooseDueNanos(Payload payload, long maturityNanos, long nowNanos) {
-    boolean hasReaders = local.recentVersions.hasTokenlessReads(nowNanos);
-    boolean isBusy = false;
-    for (Peer peer : peers.getAllPeers()) {
-      hasReaders |= peer.hasTokenlessReads() && peer.isReachable(nowNanos);
-      isBusy |= peer.getExcessMarginNanos() > 0 && peer.isReachable(nowNanos);
-    }
-    boolean hasSilentVoter = false;
-    for (Peer peer : peers) {
-      long safeUntilNanos = peer.promises.getBaseSafeUntilNanos(nowNanos);
-      if (hasReaders && safeUntilNanos < nowNanos - MIN_PAUSE_NANOS) {
-        lastPauseNanosByVoter[peer.index] = nowNanos;
-      }
-      hasSilentVoter |= safeUntilNanos < nowNanos || hasPausedRecently(peer, nowNanos);
-    }
-    boolean isDegraded = hasSilentVoter || payload instanceof EntryBatch;
-    long marginNanos =
-        local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
-    // A disk that has stalled is likely to stall again. See
-    // journal/bug-1401-late-vote-delays-plain-reads.md.
-    ToLongFunction<Peer> margins =
-        hasReaders && hasSilentVoter
-            ? peer -> Math.max(marginNanos, voteDelays[peer.index].getMaximum(nowNanos))
-            : _ -> marginNanos;
-    long dueNanos = Math.max(maturityNanos, nowNanos + predictLeadNanos(margins, nowNanos));
-    return hasReaders && !isBusy ? alignDueTime(dueNanos) : dueNanos;
-  }
-
-  /**
-   * Rounds up to a multiple of two to four flush intervals in the shard's time. Reads wait only
-   * around a due time, so fewer wait if all coordinators share few due times. The period is a power
-   * of two, so that coordinators with different intervals still share them.
-   */
-  private long alignDueTime(long dueNanos) {
-    long periodNanos = Long.highestOneBit(Math.min(4 * local.batchIntervalNanos, MAX_PERIOD_NANOS));
-    return dueNanos + Math.floorMod(-dueNanos - local.clock.getShardOffsetNanos(), periodNanos);
-  }
-
-  /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
-  private long predictLeadNanos(ToLongFunction<Peer> margins, long nowNanos) {
-    long leadNanos =
-        findQuorumLeadNanos(
-            peer -> peer.isSuspectedVoter(nowNanos) || hasPausedRecently(peer, nowNanos), margins);
-    if (leadNanos == DISTANT_FUTURE) {
-      leadNanos = findQuorumLeadNanos(peer -> peer.isSuspectedVoter(nowNanos), margins);
-    }
-    return leadNanos == DISTANT_FUTURE ? 0 : Math.min(leadNanos, local.config.maxHoldNanos());
-  }
-
-  private long findQuorumLeadNanos(Predicate<Peer> isExcluded, ToLongFunction<Peer> margins) {
-    return -peers.getRankedValue(
-        peer ->
-            isExcluded.test(peer)
-                ? -DISTANT_FUTURE
-                : -peer.getRoundTripNanos() / 2
-                    - peer.getPromisedHoldNanos()
-                    - margins.applyAsLong(peer),
-        local.config.getWriteQuorumPeerCount());
-  }
-
-  private boolean hasPausedRecently(Peer peer, long nowNanos) {
-    return lastPauseNanosByVoter[peer.index] > nowNanos - PAUSE_MEMORY_NANOS;
+        excessNanos,
+        dueTime.getDeferral());
   }
 
   /** A record's times convert only as long as the watermark before it does. */

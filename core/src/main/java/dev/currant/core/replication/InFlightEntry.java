@@ -40,9 +40,6 @@ public final class InFlightEntry {
   /** Whether a peer may have this replica's own entry from before its due time was chosen. */
   boolean sentBeforeVote;
 
-  /** When this replica, as the coordinator, chose the due time, or the distant past. */
-  long dueChoiceNanos = Times.DISTANT_PAST;
-
   /** One bit per peer that holds the entry as pending and must be told once it is committed. */
   int waitingPeerMask;
 

@@ -132,9 +132,6 @@ public final class Replicator {
       inFlight.lacksCastVotes = true;
       table.advanceGate(inFlight, Times.DISTANT_PAST);
     } else if (record.voted()) {
-      if (!inFlight.hasVoteOf(peer.index)) {
-        publisher.dueTimes.recordVoteDelay(inFlight, peer, nowNanos);
-      }
       inFlight.voterMask |= 1 << peer.index;
       if (inFlight.write != null) {
         inFlight.write.recordVote(

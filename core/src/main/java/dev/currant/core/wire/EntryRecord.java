@@ -104,7 +104,7 @@ public record EntryRecord(
   @Override
   public int getEncodedBytes() {
     int bytes = 1 + (hasFirmTime() ? 3 : 2) * Long.BYTES;
-    bytes += dueBounds == null ? 0 : DueBounds.ENCODED_BYTES;
+    bytes += dueBounds == null ? 0 : dueBounds.getEncodedBytes();
     if (payload instanceof EntryBatch batch) {
       bytes += Long.BYTES + batch.getRows().getEncodedBytes();
     } else if (payload instanceof Entry entry) {

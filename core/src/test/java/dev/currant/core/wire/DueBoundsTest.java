@@ -43,8 +43,15 @@ class DueBoundsTest {
         .isEqualTo(new DueBounds(DISTANT_PAST, ORIGIN_NANOS, true, 0));
   }
 
+  @Test
+  void deferralSurvivesTheEncoding() {
+    DueBounds bounds =
+        new DueBounds(ORIGIN_NANOS, ORIGIN_NANOS, false, 0, new VoteDeferral(0b11000, 250));
+    assertThat(encodeAndDecode(bounds)).isEqualTo(bounds);
+  }
+
   private static DueBounds encodeAndDecode(DueBounds bounds) {
-    ByteBuffer buffer = ByteBuffer.allocate(DueBounds.ENCODED_BYTES);
+    ByteBuffer buffer = ByteBuffer.allocate(bounds.getEncodedBytes());
     bounds.encodeTo(buffer, ORIGIN_NANOS);
     return DueBounds.decodeFrom(buffer.flip(), ORIGIN_NANOS);
   }

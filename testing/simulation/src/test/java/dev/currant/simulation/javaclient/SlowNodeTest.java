@@ -74,22 +74,22 @@ final class SlowNodeTest {
     assertThat(run.reads.computePercentileMillis(50)).isLessThan(READ_LIMIT_MILLIS);
   }
 
-  /** Bug 850 keeps the 99th percentile from the limit. */
+  /** Bug 850. */
   @ParameterizedTest
   @CsvSource({"READ_REPLICA, true, 10", "FORWARDER, false, 22"})
-  void mostPlainReadsMeetTheLimitBesideABackloggedVoter(
+  void plainReadsMeetTheLimitBesideABackloggedVoter(
       Route route, boolean hasReadReplicas, double limitMillis) {
     SlowNodeRun run =
         new SlowNodeRun(1, route, Impairment.REPLICA_THREAD_BACKLOG, 0, hasReadReplicas);
 
     runWithoutFailedReads(run);
 
-    assertThat(run.reads.computePercentileMillis(95)).isLessThan(limitMillis);
+    assertThat(run.reads.computePercentileMillis(99)).isLessThan(limitMillis);
   }
 
-  /** An expected failure: see journal/bug-850-backlogged-voter-delays-plain-reads.md. */
+  /** Bug 850. The voter still coordinates writes in this second. */
   @Test
-  void knownIssueBackloggedVoterDelaysPlainReadsAtOtherCopies() {
+  void backloggedVoterDelaysNoPlainReadAtOtherCopies() {
     SlowNodeRun run =
         new SlowNodeRun(
             1,
@@ -101,7 +101,7 @@ final class SlowNodeTest {
 
     runWithoutFailedReads(run);
 
-    assertThat(run.reads.computePercentileMillis(99)).isGreaterThan(READ_LIMIT_MILLIS);
+    assertThat(run.reads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
   }
 
   @Test
@@ -209,15 +209,15 @@ final class SlowNodeTest {
     assertThat(run.writes.errors).isEmpty();
   }
 
-  /** An expected failure: see journal/bug-1401-late-vote-delays-plain-reads.md. */
+  /** Bug 1401. */
   @Test
-  void knownIssueFirstFlushStallBesideADeadVoterDelaysPlainReads() {
+  void firstFlushStallBesideADeadVoterDelaysNoPlainRead() {
     SlowNodeRun run = createRunWithFlushStalls(SlowNodeRun.FAULT_START_NANOS);
     run.measuredEndNanos = SlowNodeRun.FAULT_START_NANOS + SECOND;
 
     runWithoutFailedReads(run);
 
-    assertThat(run.hotKeyReads.computePercentileMillis(99)).isGreaterThan(READ_LIMIT_MILLIS);
+    assertThat(run.hotKeyReads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
   }
 
   /** Reads at voter 1, while voter 0 is dead and one flush of voter 2 per second takes 200 ms. */

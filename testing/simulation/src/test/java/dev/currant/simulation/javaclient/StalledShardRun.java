@@ -91,11 +91,6 @@ final class StalledShardRun implements ServerWorkload {
         .violations();
   }
 
-  double computeSlowReadShare() {
-    return (double) reads.latenciesNanos.stream().filter(nanos -> nanos > READ_LIMIT_NANOS).count()
-        / reads.latenciesNanos.size();
-  }
-
   @Override
   public void scheduleTraffic() {
     context.events().scheduleAt(SECOND, this::connectClients);
