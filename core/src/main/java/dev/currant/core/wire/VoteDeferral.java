@@ -21,6 +21,6 @@ public record VoteDeferral(int voterMask, int delayMillis) {
 
   /** Returns the delay on the slowest clock. */
   public long getShortestDelayNanos() {
-    return 2 * delayMillis * Times.MILLISECOND - getLongestDelayNanos();
+    return delayMillis * Times.MILLISECOND - Times.computeMaxDrift(delayMillis * Times.MILLISECOND);
   }
 }
