@@ -82,6 +82,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Overload](overload.md)
 - [Write order without clocks](write-order.md)
 - [Due times for reads without a token](due-times.md)
+- [Plain reads beside stalls](plain-reads-beside-stalls.md)
 - [Key reservations](key-reservations.md)
 - [Atomic updates in the core](atomic-updates.md)
 - [Expiry and the row format](expiry.md), and [expiry without a write for each key](expiry-design.md)
