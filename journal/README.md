@@ -23,6 +23,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
 - [What Currant adds to a bare round trip](client-delays.md)
+- [The stages of a read](read-stages.md)
+- [Delays that the Java client added to its own tail](client-stalls.md)
 - [The Java client's CPU time](client-cpu-time.md)
 - [Machines that stall](stalled-machines.md)
 - [Hedges that could not win against a starved voter](bug-1230-slow-failover-from-a-starved-voter.md)
