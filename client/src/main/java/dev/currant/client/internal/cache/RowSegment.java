@@ -16,6 +16,16 @@ final class RowSegment {
   private static final int EVICTION_SAMPLE_SIZE = 8;
   private static final int EVICTIONS_PER_DECREMENT = 16;
 
+  /**
+   * From this many rows on, a resize makes room for the full segment. Moving thousands of rows
+   * would stall the I/O thread for milliseconds, in all segments within seconds. See
+   * journal/client-stalls.md.
+   */
+  private static final int MIN_PROJECTED_ROW_COUNT = 256;
+
+  /** Covers the error of a projection. */
+  private static final double PROJECTION_MARGIN = 1.15;
+
   private final long maxBytes;
   private final SplittableRandom random;
 
@@ -89,7 +99,7 @@ final class RowSegment {
     slots.setRow(findIndex(slots, row.hash), row);
     sizeBytes += row.sizeBytes;
     if (2 * ++rowCount > slots.tags.length
-        || MAX_SLOTS_PER_ROW * (long) rowCount < slots.tags.length) {
+        || MAX_SLOTS_PER_ROW * projectRowCount() < slots.tags.length) {
       resizeSlots();
     }
   }
@@ -151,8 +161,21 @@ final class RowSegment {
     return evictionIndex;
   }
 
+  int getSlotCount() {
+    return slots.tags.length;
+  }
+
+  /** Returns how many rows of the present mean size fill the segment. */
+  private long projectRowCount() {
+    return rowCount * maxBytes / sizeBytes;
+  }
+
   private void resizeSlots() {
-    Slots newSlots = new Slots(4 * Integer.highestOneBit(rowCount));
+    int plannedRowCount =
+        rowCount < MIN_PROJECTED_ROW_COUNT
+            ? rowCount
+            : (int) (PROJECTION_MARGIN * projectRowCount());
+    Slots newSlots = new Slots(4 * Integer.highestOneBit(plannedRowCount));
     for (int index = 0; index <= slots.mask; index++) {
       CachedRow row = slots.getRow(index);
       if (row != null) {

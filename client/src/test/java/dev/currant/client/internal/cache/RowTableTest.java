@@ -46,6 +46,17 @@ class RowTableTest {
   }
 
   @Test
+  void segmentMovesNoMoreThanAFewHundredRowsWhileItFills() {
+    RowSegment segment = new RowSegment(4 << 20, random);
+    int earlySlotCount = 0;
+    for (int rowIndex = 0; rowIndex < 40_000; rowIndex++) {
+      segment.putRow(createRow(random.nextLong(), random.nextInt(100, 500)));
+      earlySlotCount = rowIndex == 300 ? segment.getSlotCount() : earlySlotCount;
+    }
+    assertThat(segment.getSlotCount()).isEqualTo(earlySlotCount);
+  }
+
+  @Test
   void oversizedRowRemovesOnlyItsOlderVersion() {
     putRow(0, 10);
     CachedRow otherRow = putRow(1, 10);
@@ -97,15 +108,13 @@ class RowTableTest {
   }
 
   private CachedRow putRow(long hash, int valueBytes) {
-    CachedRow row =
-        new CachedRow(
-            TRACKER,
-            new byte[0],
-            hash,
-            new byte[valueBytes],
-            8,
-            new Renewal(new Lease(0, 0, 0, 0)));
+    CachedRow row = createRow(hash, valueBytes);
     table.putRow(row);
     return row;
+  }
+
+  private static CachedRow createRow(long hash, int valueBytes) {
+    return new CachedRow(
+        TRACKER, new byte[0], hash, new byte[valueBytes], 8, new Renewal(new Lease(0, 0, 0, 0)));
   }
 }
