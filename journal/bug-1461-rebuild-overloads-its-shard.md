@@ -33,7 +33,7 @@ Where another flow fills the queue twice a second until it drops, ignoring those
 
 ## 3. The snapshot did not yield
 
-Its only brake was the donor's I/O threads. `TransferPacer` now limits the sum of a donor's snapshots, replays and repairs. It starts at 8 MB/s and grows sevenfold per second.
+This section describes the first pacer, which [a second one](#the-second-pacer) has replaced. The snapshot's only brake was the donor's I/O threads. `TransferPacer` now limits the sum of a donor's snapshots, replays and repairs. It starts at 8 MB/s and grows sevenfold per second.
 During congestion it sends at 30% of its rate, and lowers that rate by 15% every 200 ms. It then grows slowly at first. The changes of a slot move are not paced, since its handoff waits for them.
 
 | Signal | Where | Why the others miss it |
@@ -72,9 +72,9 @@ Read p99 in ms, one run per figure, on a machine with other load. The first fix 
 | | First fix | 444, 992 | 55, 63 | 43, 46 |
 | Packets, without a queue | 0.3.0 | 17,247 | 43 | 30 |
 | | First fix | 45,828 | 25 | Over 150 |
-| Bytes, with the queue outside the host, as the script has it now | Final | **2,402** | 48 | 47 |
+| Bytes, with the queue outside the host, as the script has it now | After bug 1700 | **2,402** | 48 | 47 |
 
-The last row differs from the first fix in both its build and its queue, and was not traced. The changes for bug 1700 may have undone much of the gain: bursty traffic counts as jitter, and lasting congestion is ignored.
+The last row differs from the first fix in both its build and its queue, and is traced [below](#the-second-pacer).
 Release 0.3.0 was not run with that queue.
 
 **It does not reproduce the failed reads of the full-size run.** On release 0.3.0 the donor's clients wait for seconds, which an application would see as timeouts, and the other regions slow down. No read got an error.
@@ -84,15 +84,52 @@ In one such run the fetch changed its donor at 51%, and started again from nothi
 
 ## Cost
 
-A rebuild on a capped link takes 1.3 to 1.8 times as long. By calculation, each catch-up needs 1.3 s to reach 100 MB/s. A large rebuild on free links was not measured.
+A rebuild on a capped link takes 1.3 to 1.8 times as long. By calculation, each catch-up needs 1.6 s to reach 100 MB/s. A large rebuild on free links was not measured.
+
+## The second pacer
+
+The 2.4 s were traced with a log of the rate and the signal. **Wrong guess:** that the pacer ignored lasting congestion there. It never did.
+The signal was on in 16 of 199 samples, while the rate was 5 to 10 MB/s on a link with about 4 to spare. The donor's client connection was the flow that gave way, so the queue mostly stayed below the signal's limit and the replies piled up in the donor.
+That host's TCP uses BBR. With CUBIC to the clients, as the docs advise (`--cubic`), the same build had 118 ms.
+
+| Change | Why |
+| --- | --- |
+| During congestion, transfers always send 1 MB/s. | The pause is the test of the cause: a queue of their own drains. A delay that outlasts it becomes the link's base delay within 10 s. Nothing is ignored as a whole any more. |
+| The rate falls in proportion to the congested time, for at most 0.5 s at once. | It settles where the signal is on for 13% of the time. A short unrelated signal costs a few percent instead of 15. |
+| If the rate still falls to 1 MB/s, reductions become a quarter as strong. | The signal does not respond to the rate. The tolerated share rises to 37, 70 and 88%, and returns over minutes. |
+| The signal starts at 3 ms plus three times the jitter, and ends at half of that. | A queue that never drains would raise the base delay. |
+| Replies that wait for room in a client's socket are a signal. | Under a packet cap the delay swung between 1 and 45 ms, which looks like jitter. |
+| Notices and reply backlogs that last for 5 s are ignored for 25 s, each by itself. | A slow reader or an overloaded forwarding link must neither stop a rebuild nor hide the other signals. |
+
+Read p99 at the donor in ms, and the rebuild's seconds. One run per cell, on five cores.
+
+| Limit | Before | Without the reply signal | With it |
+| --- | --- | --- | --- |
+| Bytes, BBR | 2,114; 48 | 17; 67 | 24; 50 |
+| Bytes, `--cubic` | 118; 53 | 14; 49 | |
+| Packets, `--cubic` | | 2,858; 42 | 28; 54 |
+| Packets without a queue, `--cubic` | | 23,277; 36 | **34,436**; 60 |
+
+Only the first row's last cell has the final limits of the signal. The other new runs had twice the jitter, and ended the signal at a quarter.
+With those, the emulator's 20 ms of jitter, which changes slowly, held the signal for up to a second: 550 MB took 22 s. With the final ones, 506 MB took 8 s.
+At 5 ms of jitter, and at 1% loss in bursts of 20, a node that had missed 80 MB served after 5 and 7 s.
+
+In `TransferPacerTest`'s model of a free link of 125 MB/s, an unrelated signal for 5, 10, 20, 33 and 50% of the time leaves 105, 98, 70, 42 and 39 to 46 MB/s over ten minutes.
+
+Not built: a signal from the mean delay, which needs periodic pauses and would be on for much of the time on noisy hosts.
+
+### A slow fetch could start again for ever
+
+- A donor renewed the pin on its log every 1,024 rows. By calculation, at 1 MB/s with rows over 7 KB the pin could expire, and the replay then be refused. It is now renewed every 128 KiB. That has no test.
+- After a failure, the donor asked again for all slots that were older than a short replay. The receiver now keeps those that the donor's log still reaches.
 
 ## What stays
 
-- A read p99 of 10 ms is not met during a capped rebuild. In the only run of the final build, the donor's clients waited for over 2 s.
-- Under a limit that drops packets without a queue, the donor's only client connection fell behind by many seconds. The final build was not run there.
-- If other traffic fills the link by itself, the transfer stops yielding for 30 s at a time.
-- On a link with a queue per flow, only the rebuilt node's forwarded requests are protected. The destination of a slot move sends no notices.
-- A fetch that fails late starts again if the shard has meanwhile written an eighth of its size, or 128 MiB. A slower transfer makes that likelier.
+- A read p99 of 10 ms is not met during a capped rebuild: the donor's clients had 14 to 28 ms.
+- **Under a limit that drops packets without a queue, the donor's only client connection falls behind for good.** It got half of its replies, and its backlog stayed while the transfer fell to 1.3 MB/s. No signal precedes the first loss there.
+- An unrelated signal for almost exactly a tolerated share of the time holds the rate where it is.
+- On a link with a queue per flow, other members' streams are not protected. The destination of a slot move sends no notices.
+- A failed fetch loses the slots that are older than the donor's log.
 
 **Tests.** `SlowNodeTest.readsLeaveADegradedVoterOnlyForAReadyOne`, `ForwarderTest.surveyFindsNoBetterCopyWhileAllAreDegradedOrSilent`, `RedundancyTest`, `CongestionSignalTest`, `TransferPacerTest`,
-`QueueDetectorTest`, `BacklogDetectorTest` and `AvailabilityTest.queueAtARecoveringReplicaSlowsOnlyItsDonor`.
+`QueueDetectorTest`, `BacklogDetectorTest`, `AvailabilityTest.queueAtARecoveringReplicaSlowsOnlyItsDonor` and `CatchUpTest.interruptedSnapshotKeepsItsSlotsAfterManyWrites`.

@@ -1,11 +1,12 @@
 """Bug 1461: the rebuild of a lost voter delays and fails its shard's requests in all regions.
 
-Usage: SCRIPT BASE_PORT NEW_DIRECTORY [--control] [--packets [--no-queue]]
+Usage: SCRIPT BASE_PORT NEW_DIRECTORY [--control] [--cubic] [--packets [--no-queue]]
 
 Each voter gets a steady load of plain reads and writes. Everything that a node sends, to clients too, is then limited
 to 1.5 times the bytes or packets that the busiest one needs. The excess waits in a queue of 300 ms, or with --no-queue
 is dropped. c0 loses its disk and is rebuilt; the control leaves it down, and sends its load to b0. The exit code is 1
 if a read at a0 or b0 fails, or if the read p99 of either exceeds 10 ms. Needs tc and four idle cores.
+The nodes use the host's congestion control, or with --cubic that of docs/deployment.md: CUBIC, and BBR between regions.
 """
 import collections
 import multiprocessing
@@ -156,6 +157,10 @@ def run_rebuild(base_port: int, directory: str, is_control: bool) -> bool:
         for node_id in deployment.node_ids:
             if unit == "packets":
                 run_shell("ip link set eth0 gso_max_segs 1", deployment.get_host_prefix(node_id))
+            if "--cubic" in sys.argv:
+                gateway = deployment.addresses[node_id].removesuffix("2") + "1"
+                run_shell(f"ip route replace default via {gateway} congctl bbr;"
+                          f"ip route replace {gateway} dev eth0 congctl cubic", deployment.get_host_prefix(node_id))
             deployment.start_node(node_id, node_options=NODE_OPTIONS)
         deployment.run_command("cluster", "init", "--no-tls")
         deployment.require_ready()

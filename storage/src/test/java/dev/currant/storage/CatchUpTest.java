@@ -206,6 +206,30 @@ class CatchUpTest {
     assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
   }
 
+  /** Bug 1461. Each round of writes exceeds the size above which a donor prefers a snapshot. */
+  @Test
+  void interruptedSnapshotKeepsItsSlotsAfterManyWrites() throws IOException {
+    int valueBytes = 64 << 10;
+    int keyCount = 2100;
+    startDonorAndReceiver();
+    for (int firstKey = 0; firstKey < keyCount; firstKey += 100) {
+      donor.saveKeys(firstKey, 100, valueBytes);
+    }
+    failFetchAfter(100_000_000);
+    for (int round = 0; round < keyCount / 100; round++) {
+      donor.saveKeys(0, 100, valueBytes);
+    }
+
+    long earlierRowCount = receiver.getFigure("catch_up_received_rows");
+
+    awaitResult(receiver.fetchRows(0));
+
+    // The missing slots, and a replay of the second round. A new snapshot has keyCount rows.
+    assertThat(receiver.getFigure("catch_up_received_rows") - earlierRowCount)
+        .isBetween(keyCount + 100L, 2L * keyCount - 100);
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
+  }
+
   @Test
   void readsNeverGoBackwardsDuringImportsWhileTheDonorIsWritten() throws IOException {
     donor.logRetentionBytes = SHORT_RETENTION_BYTES;

@@ -140,7 +140,7 @@ public final class Pacer {
   }
 
   public void recordCongestionNotice(long nowNanos) {
-    congestion.recordLastingQueue(nowNanos);
+    congestion.recordNotice(nowNanos);
   }
 
   /** Returns the time until which bulk transfers should yield to this link's packets. */

@@ -46,6 +46,35 @@ class CongestionSignalTest {
     assertThat(pacer.getCongestionEndNanos()).isLessThan(SECOND);
   }
 
+  @Test
+  void congestionLastsUntilTheQueueIsNearlyEmpty() {
+    recordTransits(BASE_TRANSIT_NANOS, 0, SECOND);
+    recordTransits(BASE_TRANSIT_NANOS + 6 * MILLISECOND, SECOND, 2 * SECOND);
+    recordTransits(BASE_TRANSIT_NANOS + 2_500_000, 2 * SECOND, 3 * SECOND);
+
+    assertThat(pacer.getCongestionEndNanos()).isGreaterThan(3 * SECOND);
+  }
+
+  @Test
+  void delayThatOutlastsThePauseOfTheTransfersIsNoCongestion() {
+    recordTransits(BASE_TRANSIT_NANOS, 0, SECOND);
+    recordTransits(BASE_TRANSIT_NANOS + 30 * MILLISECOND, SECOND, 20 * SECOND);
+
+    assertThat(pacer.getCongestionEndNanos()).isBetween(5 * SECOND, 11 * SECOND);
+  }
+
+  @Test
+  void noticesThatOutlastThePauseOfTheTransfersDoNotHideAQueue() {
+    for (long nowNanos = 0; nowNanos < 20 * SECOND; nowNanos += 2 * MILLISECOND) {
+      pacer.recordCongestionNotice(nowNanos);
+      pacer.recordTransit(BASE_TRANSIT_NANOS, nowNanos);
+    }
+    assertThat(pacer.getCongestionEndNanos()).isBetween(5 * SECOND, 6 * SECOND);
+
+    recordTransits(BASE_TRANSIT_NANOS + 6 * MILLISECOND, 20 * SECOND, 21 * SECOND);
+    assertThat(pacer.getCongestionEndNanos()).isGreaterThan(21 * SECOND);
+  }
+
   private void recordTransits(long transitNanos, long startNanos, long endNanos) {
     for (long nowNanos = startNanos; nowNanos < endNanos; nowNanos += 2 * MILLISECOND) {
       pacer.recordTransit(transitNanos, nowNanos);

@@ -1,6 +1,7 @@
 package dev.currant.server.io;
 
 import dev.currant.core.spi.Clock;
+import dev.currant.core.stream.ReportedCongestion;
 import dev.currant.core.time.Times;
 import java.net.SocketAddress;
 import java.util.concurrent.Semaphore;
@@ -16,6 +17,12 @@ public final class ClientResources {
   private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_LARGE_SEND_QUEUE_COUNT = 128;
   private static final long MAX_FORWARDED_VALUE_BYTES = 8 << 20;
+
+  /** Longer than a connection with a backlog usually takes to send one chunk. */
+  private static final long REPLY_BACKLOG_SIGNAL_NANOS = 100 * Times.MILLISECOND;
+
+  /** Learns of each write that had to wait for room in its socket. */
+  final ReportedCongestion replyBacklog = new ReportedCongestion(REPLY_BACKLOG_SIGNAL_NANOS);
 
   /** One permit for each connection whose socket may hold several MiB of unsent bytes. */
   final Semaphore largeSendQueues = new Semaphore(MAX_LARGE_SEND_QUEUE_COUNT);
@@ -56,6 +63,14 @@ public final class ClientResources {
     this.bufferBudget = new MemoryBudget(memoryBytes / 2);
     this.requestBudget = new MemoryBudget(memoryBytes / 2);
     this.maxConnectionCount = maxConnectionCount;
+  }
+
+  /**
+   * Returns whether replies pile up before a client's socket. TCP slows down on a full link before
+   * any queue shows, and a link that drops packets may have no queue at all.
+   */
+  public boolean hasReplyBacklog() {
+    return clock.getMonotonicNanos() < replyBacklog.getEndNanos();
   }
 
   void recordEviction(SocketAddress clientAddress) {

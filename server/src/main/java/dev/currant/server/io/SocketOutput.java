@@ -201,6 +201,7 @@ final class SocketOutput {
         future.addListener(
             _ -> {
               chargeBytes(-length);
+              thread.resources.replyBacklog.recordReport(thread.clock.getMonotonicNanos());
               progressListener.run();
             });
     if (!budget.hasRoom(0)) {

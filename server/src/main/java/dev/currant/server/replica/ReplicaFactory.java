@@ -97,7 +97,8 @@ final class ReplicaFactory {
             replica,
             new ReplicaStorage(storage),
             loop,
-            () -> yieldsWhenSaturated && ioThreads.stream().anyMatch(IoThread::isLagging));
+            () -> yieldsWhenSaturated && ioThreads.stream().anyMatch(IoThread::isLagging),
+            ioThreads.getFirst().getResources()::hasReplyBacklog);
     storage.startPeerServices(network, started);
     return started;
   }

@@ -19,9 +19,14 @@ import java.util.function.BooleanSupplier;
  *
  * @param executor runs tasks on the replica thread
  * @param overloadSignal true while client requests wait for an I/O thread
+ * @param replyBacklogSignal true while replies wait for the network
  */
 public record ReplicaInstance(
-    Replica replica, ReplicaStorage storage, Executor executor, BooleanSupplier overloadSignal)
+    Replica replica,
+    ReplicaStorage storage,
+    Executor executor,
+    BooleanSupplier overloadSignal,
+    BooleanSupplier replyBacklogSignal)
     implements ReplicaAccess {
 
   @Override
@@ -46,7 +51,7 @@ public record ReplicaInstance(
 
   @Override
   public boolean hasCongestedLink() {
-    return replica.hasCongestedLink();
+    return replica.hasCongestedLink() || replyBacklogSignal.getAsBoolean();
   }
 
   /**

@@ -30,7 +30,10 @@ final class Donor {
   private static final long MIN_SNAPSHOT_REPLAY_BYTES = 128L << 20;
 
   private static final int SNAPSHOT_SPEED_RATIO = 8;
-  private static final int ROWS_PER_PIN_RENEWAL = 1024;
+
+  /** At the pacer's minimum rate, this takes far less than a pin's timeout. */
+  private static final int BYTES_PER_PIN_RENEWAL = 128 << 10;
+
   private static final int MAX_UNSETTLED_KEY_COUNT = 100_000;
 
   private final CachedRowStore rowStore;
@@ -196,6 +199,7 @@ final class Donor {
             .put(encoded));
     RowSender sender = new RowSender(connection, replica, FrameType.ROWS, pacer);
     long[] rowCount = {0};
+    long[] bytesSinceRenewal = {0};
     rowStore
         .getScanner()
         .visitRows(
@@ -205,7 +209,10 @@ final class Donor {
               if (rowCount[0] == 0) {
                 requireManifest(manifest);
               }
-              if (++rowCount[0] % ROWS_PER_PIN_RENEWAL == 0) {
+              rowCount[0]++;
+              bytesSinceRenewal[0] += row.getSizeBytes();
+              if (bytesSinceRenewal[0] >= BYTES_PER_PIN_RENEWAL) {
+                bytesSinceRenewal[0] = 0;
                 log.getPins().pinLog(transferId, visibleThrough);
               }
               row.writeRow(sender.reserveRow(row.getSizeBytes()));

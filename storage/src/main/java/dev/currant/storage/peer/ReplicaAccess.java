@@ -23,7 +23,7 @@ public interface ReplicaAccess {
   /** While this is true, bulk transfers to peers run at a fraction of their speed. */
   boolean isReadLatencyHigh();
 
-  /** See {@code Replica.hasCongestedLink}. */
+  /** Returns whether the packets to members, or the replies to clients, wait for the network. */
   default boolean hasCongestedLink() {
     return false;
   }

@@ -82,8 +82,7 @@ final class RowSender {
       return;
     }
     if (pacer != null) {
-      LockSupport.parkNanos(
-          pacer.reserveBytes(frame.position(), replica.hasCongestedLink(), System.nanoTime()));
+      pacer.acquireBytes(frame.position(), replica::hasCongestedLink);
       fullFrameBytes = Math.clamp(pacer.getBurstBytes(), MIN_FRAME_BYTES, FRAME_BYTES);
     }
     frame.putLong(payloadStart, replica.getClock());

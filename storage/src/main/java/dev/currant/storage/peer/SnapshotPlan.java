@@ -24,6 +24,10 @@ record SnapshotPlan(long requiredClock, int firstSlot, int lastSlot, long sizeBy
         source.getLong(), (int) source.getLong(), (int) source.getLong(), source.getLong());
   }
 
+  SnapshotPlan limitRequiredClock(long maxClock) {
+    return new SnapshotPlan(Math.min(requiredClock, maxClock), firstSlot, lastSlot, sizeBytes);
+  }
+
   /** Splits {@code slots} into ranges with similar amounts of data. */
   List<SlotRange> splitSlots(BitSet slots) {
     int rangeCount = Math.clamp(sizeBytes / MIN_RANGE_BYTES, 1, MAX_RANGE_COUNT);

@@ -123,6 +123,11 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
         logFloor = new ResumePoint(reply.payload().getLong(), 0, reply.payload().getLong());
         plan = SnapshotPlan.readPlan(reply.payload());
       }
+      if (snapshotCount == 0) {
+        // The donor may ask for recent slots only to shorten the replay. A slow fetch that fails
+        // would then lose all of its slots each time. The next reply has the clock that is needed.
+        plan = plan.limitRequiredClock(Math.max(sinceClock + 1, logFloor.lastClock()));
+      }
       cacheNeedsWarming = true;
       cacheNeedsHotRows = true;
       SnapshotOrigin origin =

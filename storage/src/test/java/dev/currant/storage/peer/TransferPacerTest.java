@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bug 1461. A sender with unlimited rows shares a link with other traffic, in virtual time. */
@@ -20,9 +22,8 @@ class TransferPacerTest {
 
   private double linkBytesPerSecond = 1e9;
   private double otherBytesPerSecond;
-  private boolean isAlwaysCongested;
+  private IntPredicate unrelatedSignal = _ -> false;
   private long sendNanos;
-  private int frameBytes;
 
   @ParameterizedTest
   @ValueSource(doubles = {12.5e6, 125e6, 1250e6})
@@ -50,15 +51,33 @@ class TransferPacerTest {
     assertThat(measureRate(10)).isGreaterThan(90e6);
   }
 
-  /** Bug 1700. */
-  @Test
-  void congestionThatNoReductionEndsIsIgnored() {
-    isAlwaysCongested = true;
+  /** Bug 1700. The signal has another cause for {@code signalMillis} of each period. */
+  @ParameterizedTest
+  @CsvSource({
+    "100, 2000",
+    "50, 500",
+    "100, 500",
+    "100, 300",
+    "100, 200",
+    "2000, 4000",
+    "5000, 30000"
+  })
+  void unrelatedCongestionLeavesATransferOfTwelveGigabytesUnderTenMinutes(
+      int signalMillis, int periodMillis) {
     linkBytesPerSecond = 125e6;
+    unrelatedSignal = millis -> millis % periodMillis < signalMillis;
 
-    measureRate(4);
+    assertThat(600 * measureRate(600)).isGreaterThan(12e9);
+  }
 
-    assertThat(measureRate(2)).isGreaterThan(50e6);
+  @Test
+  void yieldsForAsLongAsOtherTrafficFillsTheLink() {
+    linkBytesPerSecond = 125e6;
+    measureRate(10);
+    otherBytesPerSecond = 126e6;
+    measureRate(1);
+
+    assertThat(measureRate(20)).isLessThan(1.1e6);
   }
 
   /** Returns the transfer's bytes per second. */
@@ -68,9 +87,10 @@ class TransferPacerTest {
       long endNanos = queueMillis.size() * 1_000_000L;
       long sentBytes = 0;
       while (sendNanos < endNanos) {
-        sentBytes += frameBytes;
-        frameBytes = Math.clamp(pacer.getBurstBytes(), 16 << 10, 128 << 10);
-        sendNanos += Math.max(0, pacer.reserveBytes(frameBytes, isCongested(), sendNanos));
+        int frameBytes = Math.clamp(pacer.getBurstBytes(), 16 << 10, 128 << 10);
+        long waitNanos = pacer.tryAcquireBytes(frameBytes, isCongested(), sendNanos);
+        sentBytes += waitNanos == 0 ? frameBytes : 0;
+        sendNanos += waitNanos;
       }
       double addedMillis = (1000.0 * sentBytes + otherBytesPerSecond) / linkBytesPerSecond;
       queueMillis.add(Math.max(0, queueMillis.getLast() + addedMillis - 1));
@@ -82,7 +102,7 @@ class TransferPacerTest {
   /** As the replica's signal: a queue of over 4 ms for 50 ms. */
   private boolean isCongested() {
     int endIndex = queueMillis.size() - SIGNAL_DELAY_MILLIS;
-    return isAlwaysCongested
+    return unrelatedSignal.test(queueMillis.size())
         || (endIndex >= 50
             && queueMillis.subList(endIndex - 50, endIndex).stream()
                 .allMatch(millis -> millis > 4));

@@ -117,6 +117,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
             StorageView.createReplicaStorage(
                 process.getStorage(), threads.context.random().nextLong()),
             process::executeOnReplicaThread,
+            () -> false,
             () -> false);
     applyTopology();
   }
