@@ -32,4 +32,10 @@ Forwarding only the cache misses of a cold voter was rejected: each local hit wo
 Six nodes on six cores of a busy machine, with 20,000 plain reads/s and 6,000 writes/s; one run before the change and one after. After a freeze of 8 s, **the backlog of the shared connection still ended only when the gap closed**: 2.8 s after the waking, against 1.7 s before, with a shorter catch-up.
 At 2,000 plain reads/s it ended after 0.5 s, and that catch-up was about as short. Either forwarding on cold code drains 50,000 items no faster, or these reads are not forwarded. That was not traced.
 
-The forwarding from a cold cache has no test, since the simulated storage never fills a cache, and no run.
+## Later runs on real processes
+`cold_cache_delays_plain_reads.py` sends 10,000 reads/s on one connection. Six nodes shared five cores, with `warm_up=false`.
+
+- **A rebuilt voter with a cold cache does forward** (`--rebuild`, one run). All 200,000 reads succeeded, and it loaded 289 rows from its disk. Read p99 was 1.7 s in the first second, and 4 to 45 ms from the sixth.
+- **After a freeze of 8 s** (`--freeze`, two runs), the backlog of 80,000 reads ended 1.8 s after the waking, without a failure.
+  In the traced run the first reply took 0.7 s. The read replica got about 700 commands before the voter had caught up, and the voter answered the rest itself in 0.7 s.
+  So the reads are forwarded, but a node's first forwarded reads are slow. Whether that is the new TLS connection or code that is not compiled yet was not separated.

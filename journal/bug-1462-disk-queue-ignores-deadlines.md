@@ -1,4 +1,4 @@
-# Bug 1462: cold caches collapse (fixed, except for plain reads when no copy is warm)
+# Bug 1462: cold caches collapse (fixed while caches fill)
 
 **Found by** [a run at full size](scale-four-shards.md#runs): while all caches filled, 39% of the Java client's reads and 99% of the plain reads failed. A model that reviewed the design then showed the likeliest cause on one node.
 With a disk that serves 623 rows/s and 935 reads/s offered at a deadline of 200 ms, 9 reads/s succeeded in time. The others got their value up to 9.2 s late.
@@ -35,13 +35,29 @@ A model that tested it sent batches to a disk with 4 ms per read, one at a time.
 
 A batch job always has a backlog, and the server cannot tell it from clients that do not slow down. So the short limit was removed, and plain reads have no limit. That script now has no failure during a fill.
 
+## Plain reads on a shared connection
+
+After that, an open-loop client's shared connection fell behind without bound when no copy was warm. The two kinds of client do differ: only a shared connection keeps sending short inputs while its replies are pending.
+`MultiplexingDetector` counts ten of those, at least 5 ms apart. During an overloaded fill, such a connection's miss gets `BUSY` at once if its earlier loads would take over 100 ms.
+A deadline on each load would not do: the connection is paused when its window is full, and so refuses only one window per deadline.
+
+`cold_cache_delays_plain_reads.py` sends 10,000 reads/s, half of them of hot keys, to a disk that can serve at most 800 rows/s. One run each, the earlier build's beside other load:
+
+| Build | Read p99 | Failed | Disk reads/s |
+| --- | --- | --- | --- |
+| Before | 6 s in the first second, and 21 s in the fourth | No later read was answered within the run's 25 s | |
+| After | 1,045 ms in the first second, and 161 to 175 ms from the fourth | 36 to 44% | 680 |
+
+The batches of bug 1703 still have no failure during a fill.
+
 ## Cost, and what stays
 
 - The Java client's writes leave a voter with a read replica for its whole fill.
 - A rolling restart takes as long as the fills.
 - The 16 loads that a blocked disk is executing get no error until it returns.
-- **Plain reads without `DEADLINE` wait for the disk as before.** If no copy is warm and the disk is overloaded, a shared connection falls behind, its cache hits included.
+- During an overloaded fill, a shared connection's cache hits wait up to about 0.17 s behind its misses. A pipeline whose producer pauses between commands counts as shared, and can get `BUSY`.
+- Outside a fill, plain reads wait for an overloaded disk as before. So do those of a connection whose input never pauses, which looks like a batch.
 - The first copy to finish its fill gets the reads of every region whose copies are degraded.
 - The run at full size was not repeated.
 
-**Tests.** `LoadQueueTest`, `FairQueueTest`, `SlowNodeTest.readsLeaveADegradedVoterOnlyForAReadyOne`, `ClusterStatusCommandTest` and `SlotDiscoveryTest`.
+**Tests.** `LoadQueueTest`, `FairQueueTest`, `MultiplexingDetectorTest`, `SlowNodeTest.multiplexedConnectionGetsBusyForMissesThatWouldWaitLong`, `SlowNodeTest.readsLeaveADegradedVoterOnlyForAReadyOne`, `ClusterStatusCommandTest` and `SlotDiscoveryTest`.

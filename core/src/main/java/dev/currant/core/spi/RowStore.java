@@ -72,6 +72,11 @@ public interface RowStore {
     return false;
   }
 
+  /** Returns how long a new load with this {@link Row#clientId} would be queued. Thread-safe. */
+  default long estimateLoadWaitNanos(long clientId) {
+    return 0;
+  }
+
   /**
    * Returns whether the cache is being filled, and the disk has fallen behind the loads during this
    * fill. Thread-safe.

@@ -132,6 +132,8 @@ final class ReadCommands {
       } else {
         row.discardItem();
         if (request == null) {
+          settings.refusesCacheMisses =
+              session.connection.isMultiplexed() && dispatcher.reads.hasLongLoadWait(settings);
           request = new ReadRequest(replies, dispatcher, session.keyOrder, settings, query);
         }
         request.addKey(arguments.copyBytes(index), slot, writer.getSize() - start);

@@ -43,6 +43,7 @@ public final class Connection {
   private final WorkQuantum quantum;
   private final StalledInput stalledInput;
   private final AbandonmentDetector abandonmentDetector;
+  private final MultiplexingDetector multiplexingDetector = new MultiplexingDetector();
   private final CommandHandler handler;
   private final Authentication authentication;
 
@@ -54,6 +55,7 @@ public final class Connection {
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private boolean hasLaterInput;
+  private boolean hadPendingRepliesBeforeRead;
   private boolean hasProbedHealth;
   private boolean receivesTicks;
   private long receivedBytes;
@@ -131,6 +133,11 @@ public final class Connection {
     return hasLaterInput;
   }
 
+  /** See {@link MultiplexingDetector}. */
+  public boolean isMultiplexed() {
+    return multiplexingDetector.isMultiplexed();
+  }
+
   /** Notes that the client may be a forwarding node, which takes a disconnection for an outage. */
   public void recordHealthProbe() {
     hasProbedHealth = true;
@@ -187,6 +194,7 @@ public final class Connection {
   void beginSocketRead() {
     requestTicks();
     bulkBytesBeforeRead = writer.getTotalBulkBytes();
+    hadPendingRepliesBeforeRead = !replies.isEmpty();
     lastReadNanos = clock.getMonotonicNanos();
     lastProgressNanos = lastReadNanos;
   }
@@ -194,6 +202,7 @@ public final class Connection {
   /** Called once the input of one socket read has been handled. */
   void observeSocketRead(int byteCount) {
     if (byteCount < IoThread.READ_BYTES) {
+      multiplexingDetector.recordShortInput(hadPendingRepliesBeforeRead, lastReadNanos);
       markSocketEmptied(lastReadNanos);
       return;
     }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * refuses them, or would be slow. Owned by one I/O thread.
  */
 public final class ReadRouter {
+  /** Replies are in order, so a cache miss delays the later commands of its connection as long. */
+  private static final long MAX_MULTIPLEXED_LOAD_WAIT_NANOS = 100_000_000;
+
   private final Clock clock;
   private final Executor ioExecutor;
   private final LocalShard shard;
@@ -111,6 +114,20 @@ public final class ReadRouter {
         && !settings.options.acceptsUnprovenRow();
   }
 
+  /**
+   * Returns whether the cache is filling, and a miss of a read that has no limit on its wait for
+   * the disk would be queued for too long for a multiplexed connection.
+   */
+  public boolean hasLongLoadWait(RequestSettings settings) {
+    LocalReplicaView replica = shard.getServingView();
+    if (replica == null || !settings.options.awaitsSlowDisk) {
+      return false;
+    }
+    RowStore store = replica.instance().storage().rowStore();
+    return store.isOverloadedDuringFill()
+        && store.estimateLoadWaitNanos(settings.options.clientId) > MAX_MULTIPLEXED_LOAD_WAIT_NANOS;
+  }
+
   void startRead(Operation read) {
     startRead(read, /* requiresLocalCopy= */ false);
   }
@@ -130,11 +147,18 @@ public final class ReadRouter {
     } else if (!requiresLocalCopy && prefersOtherCopy(settings)) {
       remoteCalls.forwardOperation(
           shard.getShardIndex(read.slot), read, outcome -> receiveOptionalOutcome(read, outcome));
+    } else if (settings.refusesCacheMisses && !isCached(read.key, replica)) {
+      read.completeOperation(
+          Outcome.createFailure(ErrorCode.BUSY, "too many reads of this connection need the disk"));
     } else {
       RequestOptions options = shard.copyOptions(settings, read.deadlineNanos - nowNanos);
       options.fallbackNanos = settings.computeFallbackNanos(nowNanos);
       replica.reader().readAsync(read.key, read.slot, options, new LocalRead(read, replica));
     }
+  }
+
+  private static boolean isCached(byte[] key, LocalReplicaView replica) {
+    return replica.instance().storage().rowStore().readCachedRow(key, 0, key.length, new Row());
   }
 
   /** The local replica takes the read if no other copy is serving. */

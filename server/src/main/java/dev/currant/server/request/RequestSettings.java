@@ -62,6 +62,9 @@ public final class RequestSettings {
   /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
   public boolean explicitDeadline;
 
+  /** Whether a local read of an uncached row fails with {@code BUSY}. */
+  public boolean refusesCacheMisses;
+
   /** The reply has the length of a longer value instead of the value. */
   public int maxReplyValueBytes;
 
@@ -113,6 +116,7 @@ public final class RequestSettings {
     explicitToken = false;
     agedClock = NO_AGED_CLOCK;
     explicitDeadline = false;
+    refusesCacheMisses = false;
     originClockId = NO_ORIGIN_CLOCK;
     writeId = NO_WRITE_ID;
     hasImplicitBefore = false;
@@ -226,6 +230,7 @@ public final class RequestSettings {
     copy.agedClock = agedClock;
     copy.agedSampleNanos = agedSampleNanos;
     copy.explicitDeadline = explicitDeadline;
+    copy.refusesCacheMisses = refusesCacheMisses;
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;
     copy.writeId = writeId;

@@ -153,6 +153,11 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
+  public long estimateLoadWaitNanos(long clientId) {
+    return loader.queue.estimateWaitNanos(clientId);
+  }
+
+  @Override
   public boolean isOverloadedDuringFill() {
     return isWarmingAllSlots(Long.MAX_VALUE)
         && loader.queue.wasOverloadedSince(warmer.getPassStartNanos());

@@ -14,6 +14,12 @@ final class FairQueue<T> {
     itemsByClient.computeIfAbsent(clientId, _ -> new ArrayDeque<>(1)).add(item);
   }
 
+  /** Returns the removals after which {@code clientId} has no items, if all others keep some. */
+  synchronized long countTurnsUntilEmpty(long clientId) {
+    ArrayDeque<T> items = itemsByClient.get(clientId);
+    return items == null ? 0 : (long) items.size() * itemsByClient.size();
+  }
+
   /** The queue must not be empty. An item that {@code isExpired} does not end its client's turn. */
   synchronized T removeNextItem(Predicate<T> isExpired) {
     Map.Entry<Long, ArrayDeque<T>> first = itemsByClient.firstEntry();

@@ -122,6 +122,12 @@ final class LoadQueue implements AutoCloseable {
     return unfinishedCount.get() >= 2 * THREAD_COUNT;
   }
 
+  /** Returns the time until the queued loads of {@code clientId} have started. */
+  long estimateWaitNanos(long clientId) {
+    long loadCount = Math.min(unfinishedCount.get(), loads.countTurnsUntilEmpty(clientId));
+    return loadCount * averageLoadNanos / THREAD_COUNT;
+  }
+
   /** Returns the longest wait after which a load still ends well within {@code timeoutNanos}. */
   long computeMaxWaitNanos(long timeoutNanos) {
     return timeoutNanos == Long.MAX_VALUE

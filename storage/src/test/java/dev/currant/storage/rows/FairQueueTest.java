@@ -16,6 +16,15 @@ class FairQueueTest {
   }
 
   @Test
+  void turnsUntilEmptyDependOnTheOwnItemsAndTheClientCount() {
+    FairQueue<String> queue = new FairQueue<>();
+    Stream.of("a1", "a2", "a3", "a4", "b1", "b2")
+        .forEach(item -> queue.addItem(item.charAt(0), item));
+    assertThat(queue.countTurnsUntilEmpty('b')).isEqualTo(4);
+    assertThat(queue.countTurnsUntilEmpty('c')).isZero();
+  }
+
+  @Test
   void expiredItemsDoNotEndTheirClientsTurn() {
     FairQueue<String> queue = new FairQueue<>();
     Stream.of("a-", "a-", "a1", "a2", "b1").forEach(item -> queue.addItem(item.charAt(0), item));

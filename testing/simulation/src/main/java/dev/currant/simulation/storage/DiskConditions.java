@@ -13,6 +13,9 @@ public final class DiskConditions {
   /** What the row store reports about its cache. Loads are no slower for it. */
   public boolean isOverloadedDuringFill;
 
+  /** While positive, rows with an odd key index are not cached, and loads take this much longer. */
+  public long loadWaitNanos;
+
   public boolean isNormal() {
     return throttleNanos == 0 && overloadCount == 0;
   }

@@ -110,6 +110,11 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
+  public long estimateLoadWaitNanos(long clientId) {
+    return conditions.loadWaitNanos;
+  }
+
+  @Override
   public boolean isOverloadedDuringFill() {
     return conditions.isOverloadedDuringFill;
   }
@@ -118,7 +123,7 @@ public final class SimulatedRowStore implements RowStore {
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(keyBuffer, keyOffset);
-    if (!isCached(keyIndex)) {
+    if (!isCached(keyIndex) || (conditions.loadWaitNanos > 0 && keyIndex % 2 == 1)) {
       return false;
     }
     copyRow(keyIndex, row);
@@ -168,7 +173,11 @@ public final class SimulatedRowStore implements RowStore {
           loadFailures.remove(failure);
           completion.run();
         };
-    context.events().scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(task));
+    context
+        .events()
+        .scheduleAfter(
+            conditions.loadWaitNanos + context.drawUpTo(maxLoadNanos),
+            () -> ioThread.execute(task));
   }
 
   @Override

@@ -95,6 +95,9 @@ final class SlowNodeRun implements ServerWorkload {
   /** The members of shard 0 whose disks cannot serve their cold caches once the traffic starts. */
   List<Integer> coldMemberIds = List.of();
 
+  /** The {@link DiskConditions#loadWaitNanos} of those members. */
+  long coldLoadWaitNanos;
+
   long measuredEndNanos = TRAFFIC_END_NANOS;
   double hotKeyReadShare = 0.1;
   CurrantClient client;
@@ -196,6 +199,12 @@ final class SlowNodeRun implements ServerWorkload {
           cluster.getReplicas().getShards().getFirst().getNode(memberId).getDiskConditions();
       context.events().scheduleAt(TRAFFIC_START_NANOS, () -> disk.isOverloadedDuringFill = true);
       context.events().scheduleAt(TRAFFIC_END_NANOS, () -> disk.isOverloadedDuringFill = false);
+      if (coldLoadWaitNanos > 0) {
+        context
+            .events()
+            .scheduleAt(TRAFFIC_START_NANOS, () -> disk.loadWaitNanos = coldLoadWaitNanos);
+        context.events().scheduleAt(TRAFFIC_END_NANOS, () -> disk.loadWaitNanos = 0);
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import dev.currant.simulation.javaclient.SlowNodeRun.Impairment;
 import dev.currant.simulation.javaclient.SlowNodeRun.Route;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +176,24 @@ final class SlowNodeTest {
 
     assertThat(run.reads.computePercentileMillis(99)).isLessThan(limitMillis);
     assertThat(run.hotKeyValues).isSorted();
+  }
+
+  /** Bug 1462. */
+  @ParameterizedTest
+  @CsvSource({"80, false", "200, true"})
+  void multiplexedConnectionGetsBusyForMissesThatWouldWaitLong(
+      long loadWaitMillis, boolean expectsErrors) {
+    SlowNodeRun run =
+        new SlowNodeRun(1, Route.VOTER, Impairment.NONE, 0, /* hasReadReplicas= */ false);
+    run.coldMemberIds = List.of(0, 1, 2);
+    run.coldLoadWaitNanos = loadWaitMillis * MILLISECOND;
+
+    assertThat(run.runTraffic()).isEmpty();
+
+    assertThat(!run.reads.errors.isEmpty()).isEqualTo(expectsErrors);
+    assertThat(run.reads.errors)
+        .allMatch(error -> error.contains("too many reads of this connection need the disk"))
+        .hasSizeLessThan(run.reads.latenciesNanos.size() / 2);
   }
 
   /** Bugs 1461 and 1462. Voter 1 is 12 ms from voter 0, and voter 2 is 70 ms from it. */
