@@ -1,6 +1,7 @@
 package dev.currant.cli;
 
 import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.upgrade.LevelRecord;
 import dev.currant.cluster.upgrade.UpgradeFinalizer;
 import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
@@ -30,6 +31,10 @@ final class ClusterFinalizeUpgradeCommand implements Callable<Integer> {
             : new UpgradeFinalizer(
                 TopologyFile.readTopology(path), credentialOptions.findAdminCredentials(path));
     UpgradeFinalizer.Result result = finalizer.refreshTopology().finalizeUpgrade();
+    Path topologyFile =
+        selection.isLocal() ? LocalCluster.attachCluster(path).getTopologyFile() : path;
+    new LevelRecord(topologyFile, finalizer.topology().clusterId())
+        .writeLevel(result.level(), command.commandLine().getErr()::println);
     command
         .commandLine()
         .getOut()

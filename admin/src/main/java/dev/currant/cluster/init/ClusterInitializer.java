@@ -6,6 +6,7 @@ import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.TopologyPublisher;
+import dev.currant.cluster.upgrade.LevelRecord;
 import dev.currant.cluster.upgrade.UpgradeFinalizer;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
@@ -44,6 +45,7 @@ public final class ClusterInitializer {
   /** Holds the cluster id. Nothing else shows that a cluster whose disks are all empty existed. */
   private final Path creationRecordFile;
 
+  private final LevelRecord levelRecord;
   private final Set<Integer> createdShards = new TreeSet<>();
 
   /** By node id: why the last poll had to wait for that node. */
@@ -59,6 +61,7 @@ public final class ClusterInitializer {
       Path topologyFile, ClientCredentials credentials, Consumer<String> reporter) {
     this.topology = TopologyFile.readTopology(topologyFile);
     this.creationRecordFile = topologyFile.resolveSibling("cluster-created");
+    this.levelRecord = new LevelRecord(topologyFile, topology.clusterId());
     this.credentials = credentials;
     this.client = new InitClient(topology.clusterId(), credentials);
     this.reporter = reporter;
@@ -93,10 +96,12 @@ public final class ClusterInitializer {
     if (hasFailure(replies.values()) || (checksTopology && awaitTopologyChange())) {
       return false;
     }
-    if (!new UpgradeFinalizer(topology, credentials).tryRaiseToCommonLevel()) {
+    int featureLevel = new UpgradeFinalizer(topology, credentials).raiseToCommonLevel();
+    if (featureLevel == 0) {
       reportOnce("waiting for all nodes to store the feature level");
       return false;
     }
+    levelRecord.writeLevel(featureLevel, this::reportOnce);
     replies = sendAction(topology.listAllNodes(), InitAction.PREPARE);
     return !hasFailure(replies.values()) && createPreparedShards(replies);
   }
@@ -157,9 +162,9 @@ public final class ClusterInitializer {
     if (!hasFailure(replies) && !awaitTopologyChange() && publishTopology(voters)) {
       // No other shard can tell these voters the cluster's feature level.
       if (topology.shards().size() == 1
-          && !new UpgradeFinalizer(topology, credentials).tryRaiseToCommonLevel()) {
+          && !new UpgradeFinalizer(topology, credentials).restoreLevel(levelRecord.readLevel())) {
         reportOnce(
-            "not all nodes have stored the feature level; run 'cluster finalize-upgrade' once all of them run");
+            "the cluster starts below its release's feature level; unless a node may have to go back, run 'cluster finalize-upgrade' once all of them run");
       }
       createShards(voters.subList(0, 1), InitAction.FORCE);
     }

@@ -80,11 +80,30 @@ public record UpgradeFinalizer(Topology topology, ClientCredentials credentials)
     }
   }
 
-  /** Raises a cluster without data to the highest level that all members support, if all reply. */
-  public boolean tryRaiseToCommonLevel() throws IOException {
+  /**
+   * Raises a cluster without data to the highest level that all members support, and returns it.
+   * Returns 0 if a member does not reply or store it.
+   */
+  public int raiseToCommonLevel() throws IOException {
+    return raiseEmptyCluster(sendLevels(topology.listAllNodes(), 0, 0), Integer.MAX_VALUE);
+  }
+
+  /**
+   * Raises a cluster whose voters were erased to {@code recordedLevel}, and at least to the level
+   * of the previous release, so that no upgrade is finalized. Returns whether all members then use
+   * the level of the newest release among them.
+   */
+  public boolean restoreLevel(int recordedLevel) throws IOException {
     List<Reply> replies = sendLevels(topology.listAllNodes(), 0, 0);
-    int level = listLevels(replies, LevelReport::supportedLevel).min().orElseThrow();
-    return level > 0 && runStep(level, level, LevelReport::currentLevel).isEmpty();
+    int newestLevel = listLevels(replies, LevelReport::supportedLevel).reduce(1, Math::max);
+    int knownLevel =
+        listLevels(replies, LevelReport::currentLevel).reduce(recordedLevel, Math::max);
+    return raiseEmptyCluster(replies, Math.max(knownLevel, newestLevel - 1)) == newestLevel;
+  }
+
+  private int raiseEmptyCluster(List<Reply> replies, int maxLevel) throws IOException {
+    int level = listLevels(replies, LevelReport::supportedLevel).reduce(maxLevel, Math::min);
+    return level > 0 && runStep(level, level, LevelReport::currentLevel).isEmpty() ? level : 0;
   }
 
   private void raiseLevel(int level) throws IOException {

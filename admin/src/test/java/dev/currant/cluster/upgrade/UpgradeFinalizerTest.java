@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The topology file lacks the read replica, which only the nodes know. */
 final class UpgradeFinalizerTest {
@@ -108,19 +110,30 @@ final class UpgradeFinalizerTest {
     assertThat(reports.values()).containsOnly(FINALIZED);
   }
 
-  /** An expected failure of bug 1644: the members should keep the levels of NEW_RELEASE. */
-  @Test
-  void knownIssueForcedInitOfTheOnlyShardFinalizesTheUpgrade(@TempDir Path directory)
+  /** Bug 1644. */
+  @ParameterizedTest
+  @CsvSource({"test, 0, 2", "test, 2, 2", "other, 3, 2", "test, 3, 3"})
+  void forcedInitOfTheOnlyShardFinalizesNoUpgrade(
+      String recordedClusterId, int recordedLevel, int expectedLevel, @TempDir Path directory)
       throws IOException {
+    reports.replaceAll((_, _) -> new LevelReport(1, 1, 3));
     Path file = directory.resolve("topology.json");
     TopologyFile.writeTopology(topology, file);
-    ClusterInitializer initializer = new ClusterInitializer(file, ClientCredentials.NONE, _ -> {});
+    List<String> messages = new ArrayList<>();
+    if (recordedLevel > 0) {
+      new LevelRecord(file, recordedClusterId).writeLevel(recordedLevel, messages::add);
+    }
+    ClusterInitializer initializer =
+        new ClusterInitializer(file, ClientCredentials.NONE, messages::add);
 
     assertThatIOException()
         .isThrownBy(() -> initializer.forceShard(0))
         .withMessageContaining(CREATION_ERROR);
 
-    assertThat(reports.values()).containsOnly(FINALIZED);
+    assertThat(reports.values()).containsOnly(new LevelReport(expectedLevel, expectedLevel, 3));
+    assertThat(messages)
+        .filteredOn(message -> message.contains("finalize-upgrade"))
+        .hasSize(expectedLevel == 3 ? 0 : 1);
   }
 
   private UpgradeFinalizer.Result finalizeUpgrade() throws IOException {

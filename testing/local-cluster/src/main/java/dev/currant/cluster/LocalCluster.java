@@ -97,6 +97,10 @@ public final class LocalCluster {
         reporter);
   }
 
+  public Path getTopologyFile() {
+    return directory.getTopologyFile();
+  }
+
   public UpgradeFinalizer createUpgradeFinalizer() throws IOException {
     return new UpgradeFinalizer(
         TopologyFile.readTopology(directory.getTopologyFile()),
