@@ -150,8 +150,10 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 
 - [`CHANGES` showed a write before `GET` did](bug-changes-precede-plain-reads.md)
 - The cost of updates and hashes: [oversized values](bug-1541-oversized-update-stops-shard.md), [large replies](bug-1540-update-replies-exhaust-heap.md), [updates](bug-1542-wide-hashes-stall-sequencer.md), [reads](bug-1543-hash-reads-stall-io-thread.md) and [replies](bug-1584-late-hashes-escape-reply-limit.md) of wide hashes, [overload](bug-1546-update-overload-gives-unknown.md), [reads between updates](bug-1549-read-ends-update-group.md), and [a lost reservation](bug-round-waits-for-lost-reservation.md)
+- [A backfill confirmed lost rows](bug-1682-backfill-confirms-a-lost-row.md)
+- [A forced init finalized an upgrade](bug-1644-forced-init-finalizes-upgrade.md)
 - [Escapes in patterns](bug-1720-escape-starts-a-range.md)
-- Open: [scan cursors](bug-1563-scan-cursor-reveals-keys.md), [a forced init during an upgrade](bug-1644-forced-init-finalizes-upgrade.md), and reshards that [fail forwarded writes](bug-1663-reshard-fails-forwarded-writes.md) or [are slow under expiry](bug-1704-reshard-is-slow-under-expiry.md)
+- Open: [scan cursors](bug-1563-scan-cursor-reveals-keys.md), and reshards that [fail forwarded writes](bug-1663-reshard-fails-forwarded-writes.md) or [are slow under expiry](bug-1704-reshard-is-slow-under-expiry.md)
 - [A check of generations and job records](check-of-generations-and-job-records.md)
 - [Independent checks, and untried leads](independent-checks.md)
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)

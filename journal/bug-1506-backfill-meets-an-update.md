@@ -29,6 +29,6 @@ Three successive backfills of 500,000 rows into one node took 12.0, 18.1 and 18.
 
 **What stays.** Backfills are exempt from reservations, so an update can be evaluated just before the row arrives, and commit after it. The check's wait covers that within the default deadline. An update that a fault delays for longer shows only in the migration's comparison.
 
-A backfill without the check loses such rows without a message (1682, found by a model tester): that of 0.3.0 until [finalization refuses it](bug-1642-earlier-import-skips-rows.md), and a program that calls `backfillRow`. Storing the tombstone only from level 3 on would bring the revived keys back below it. That is worse, since the migration's comparison finds a missing key, but no extra one.
+A backfill without the check lost such rows without a message. Since [the fix of 1682](bug-1682-backfill-confirms-a-lost-row.md), the node reports them, and the tombstone needs feature level 3.
 
 **Tests.** `AttributesEndToEndTest.backfillNamesTheKeysThatUpdatesFoundMissing`, `UpdatedKeyTest.backfillReportsOnlyTheRowsThatLostToAnUpdate`.

@@ -16,14 +16,14 @@ What was fixed, found and left after `94ced6fb`. Each bug has its own file, and 
 
 ## What the testers found
 
-Three testers searched release 0.3.0 for about an hour, and found seven bugs: 1601, 1620 and 1640 to 1644. Only 1644 is open.
+Three testers searched release 0.3.0 for about an hour, and found seven bugs: 1601, 1620 and 1640 to 1644. 1644 was [fixed later](bug-1644-forced-init-finalizes-upgrade.md).
 Five more attacked the fixes, for about half an hour each. **The fixes had caused ten new bugs,** and the simulation showed an eleventh:
 
 | Bug | Caused by the fix of | State |
 | --- | --- | --- |
 | 1660, 1661 | 1503 | Fixed, with narrow remainders |
 | 1680, 1681 | 1509 | Fixed |
-| 1682 | 1506 | **Open:** a backfill without the new tool's check can lose rows |
+| 1682 | 1506 | [Fixed later](bug-1682-backfill-confirms-a-lost-row.md) |
 | 1683 | 1508 | Fixed |
 | 1700, 1703 | 1461, 1462 | Fixed, at the cost of much of those fixes' gain |
 | 1701 | 1521 | Fixed |

@@ -2,6 +2,9 @@ package dev.currant.cli;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.cluster.status.NodeStatus;
+import dev.currant.server.config.Address;
 import dev.currant.transfer.ProgressDisplay;
 import java.io.Console;
 import java.io.IOException;
@@ -32,6 +35,20 @@ final class ConnectionOptions {
             .setIoThreadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
     return CurrantClient.connect(
         credentialOptions.findCredentials(null).configureClient(builder).build());
+  }
+
+  /** Returns the feature level of the node at {@code --address}, or 0 if it reports none. */
+  int fetchFeatureLevel() throws IOException {
+    NodeStatus status =
+        NodeProbe.probeNode(
+            address,
+            Address.parseAddress(address.strip()),
+            credentialOptions.findCredentials(null));
+    if (status.info().isEmpty()) {
+      throw new IOException(
+          "%s did not report its feature level: %s".formatted(address, status.detail()));
+    }
+    return Integer.parseInt(status.info().getOrDefault("feature_level", "0"));
   }
 
   String getUserName() {

@@ -3,6 +3,7 @@ package dev.currant.cli;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ErrorReason;
 import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
@@ -70,6 +71,14 @@ final class LoadOptions {
       legacyCheckpoints.requireNoFiles();
     }
     return ImportJob.openJob(client, TransferRuntime.SYSTEM, userName, input, restart);
+  }
+
+  /** Throws at the feature level that has atomic updates, but stores nothing for skipped ones. */
+  void checkLevelForBackfill(int featureLevel) {
+    if (featureLevel == FeatureLevel.RELEASE_0_3 && purgedKeyPolicy != PurgedKeyPolicy.WRITE) {
+      throw new IllegalStateException(
+          "at feature level 2, a backfill revives the keys that GETDEL, DELIFEQ, HDEL or EXPIRE found missing; no row was sent. Run 'currant cluster finalize-upgrade' and then take a new dump, or pass --purged-keys=write if the application sends no such update");
+    }
   }
 
   private void printJobState(ImportJob job, ProgressDisplay display) {

@@ -87,6 +87,9 @@ abstract class TextFileCommand implements Callable<Integer> {
         RepeatedKeyFinder reader = new RepeatedKeyFinder(rows, load.findDirectory());
         BackfillCheck backfillCheck =
             mode == WriteMode.BACKFILL ? new BackfillCheck(reader, load.findDirectory()) : null) {
+      if (backfillCheck != null) {
+        load.checkLevelForBackfill(connection.fetchFeatureLevel());
+      }
       PeekingRowReader peekingReader =
           new PeekingRowReader(backfillCheck == null ? reader : backfillCheck);
       JobInput jobInput =

@@ -1,9 +1,11 @@
 package dev.currant.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.client.BulkWriter;
 import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.ClientConfig;
@@ -14,6 +16,7 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Update;
 import dev.currant.cluster.process.Polling;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.ReadPath;
 import dev.currant.transfer.ImportJob;
@@ -232,6 +235,24 @@ class AttributesEndToEndTest {
     assertThat(result.errorOutput()).contains(lostKeys).doesNotContain("b:written", "b:loaded");
     assertThat(scanRows().keySet().stream().filter(key -> key.startsWith("b:")))
         .containsExactlyInAnyOrder("b:sold", "b:written", "b:loaded");
+  }
+
+  /** Bug 1682. */
+  @Test
+  void bulkWriterReportsARowWhoseKeyAnUpdateFoundMissing() throws InterruptedException {
+    client.update("w:lost", Update.setExpiry(DISTANT_EXPIRY), OPTIONS);
+    Map<Long, ErrorReason> reasonsByRowIndex = new HashMap<>();
+
+    try (BulkWriter writer =
+        client.createBulkWriter(
+            (rowIndex, _, _, error) -> reasonsByRowIndex.put(rowIndex, error.getReason()))) {
+      writer.backfillRow("w:loaded".getBytes(UTF_8), VALUE);
+      writer.backfillRow("w:lost".getBytes(UTF_8), VALUE);
+      writer.flushRows();
+      assertThat(writer.getSavedRowCount()).isOne();
+    }
+
+    assertThat(reasonsByRowIndex).isEqualTo(Map.of(1L, ErrorReason.BACKFILL_AFTER_UPDATE));
   }
 
   /** Bug 1507. */

@@ -125,6 +125,8 @@ class PreviousReleaseEndToEndTest {
         Files.write(
             directory.resolve("input.csv"),
             Stream.concat(Stream.of("key,value"), formatRows("").stream()).toList());
+    CommandResult.runCommand("import", file, "--address", cluster.getAddress("a"), "--backfill")
+        .assertFailure("at feature level 2");
     CommandResult.runCommand("import", file, "--address", cluster.getAddress("a")).assertSuccess();
   }
 

@@ -47,8 +47,8 @@ public interface BulkWriter extends AutoCloseable {
 
   /**
    * As {@link #writeRow}, but the row loses to every write and delete of its key, earlier or later,
-   * that is not a backfill too. It also loses to an atomic update that found the key missing; see
-   * docs/migration.md.
+   * that is not a backfill too. If an atomic update has found the key missing, the row is reported
+   * with {@code ERR} instead; see docs/migration.md.
    */
   void backfillRow(byte[] key, byte[] value) throws InterruptedException;
 

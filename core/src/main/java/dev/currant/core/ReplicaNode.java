@@ -28,6 +28,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} that both the server and the simulation run. */
@@ -362,6 +363,11 @@ public final class ReplicaNode implements Replica {
       RequestOptions options,
       RequestCallback<List<UpdateReply>> callback) {
     parts.updates.submitUpdates(key, updates, options, callback);
+  }
+
+  @Override
+  public BooleanSupplier watchReservations(List<byte[]> keys) {
+    return parts.replicator.voterRules.watchReservations(keys);
   }
 
   @Override

@@ -16,6 +16,7 @@ public enum ErrorReason {
   CURSOR_BEFORE_LOG,
   CURSOR_EXPIRED,
   BACKFILL_AFTER_PURGE,
+  BACKFILL_AFTER_UPDATE,
   MAX_VERSION_EXCEEDED,
 
   OTHER;
@@ -32,6 +33,7 @@ public enum ErrorReason {
       case ErrorDetails.CURSOR_BEFORE_LOG -> CURSOR_BEFORE_LOG;
       case ErrorDetails.CURSOR_EXPIRED -> CURSOR_EXPIRED;
       case ErrorDetails.BACKFILL_AFTER_PURGE -> BACKFILL_AFTER_PURGE;
+      case ErrorDetails.BACKFILL_AFTER_UPDATE -> BACKFILL_AFTER_UPDATE;
       case ErrorDetails.MAX_VERSION_EXCEEDED -> MAX_VERSION_EXCEEDED;
       default -> parseVariableDetail(detail);
     };

@@ -316,7 +316,8 @@ final class RowSender {
     } else if (error.getReason() == ErrorReason.MAX_VERSION_EXCEEDED) {
       unknownRows.add(row);
       possibleWriteCount--;
-    } else {
+    } else if (error.getReason() != ErrorReason.BACKFILL_AFTER_UPDATE) {
+      // BackfillCheck lists the keys that have got that error, and the other rows go on.
       refusal = error;
       possibleWriteCount--;
     }

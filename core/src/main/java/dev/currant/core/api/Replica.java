@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,6 +228,12 @@ public interface Replica {
       List<Update> updates,
       RequestOptions options,
       RequestCallback<List<UpdateReply>> callback);
+
+  /**
+   * Returns a thread-safe test of whether the reservations that this voter now holds for {@code
+   * keys} have ended. The results of their updates are then visible. Replica thread only.
+   */
+  BooleanSupplier watchReservations(List<byte[]> keys);
 
   /** Receives what a peer passed to its {@code RowBatchTransport}. Thread-safe. */
   void stageBatch(long stagingId, RowBatch rows);

@@ -176,6 +176,16 @@ public final class LocalReplica {
     return environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
   }
 
+  /**
+   * Returns whether an update that skips a never-written key stores a tombstone. A node of release
+   * 0.3.0 would confirm a backfill that loses to it. An erased shard needs it at every level, since
+   * its backup is older than all of its updates.
+   */
+  public boolean recordsSkippedUpdates() {
+    return environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+        || purgeBound.getState().generation().getErasureClock() != 0;
+  }
+
   public boolean isVoting() {
     return !config.isReadReplica()
         && (state == ReplicaState.VOTING || state == ReplicaState.SERVING);

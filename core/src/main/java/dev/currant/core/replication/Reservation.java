@@ -21,7 +21,8 @@ final class Reservation {
   /** The clock of the log batch that holds the reservation, or 0. */
   long batchClock;
 
-  boolean ended;
+  /** Other threads read it through {@link ReservationTable#watchReservations}. */
+  volatile boolean ended;
 
   /** When an overdue reservation is next compared with the key's row. */
   long nextCheckNanos = Times.DISTANT_PAST;

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +165,17 @@ final class ReservationTable {
     return payload.getVersion() < version
         && !payload.isControl()
         && !Versions.isBackfill(payload.getVersion());
+  }
+
+  /** See {@code Replica.watchReservations}. */
+  BooleanSupplier watchReservations(List<byte[]> watchedKeys) {
+    List<Reservation> heldReservations =
+        watchedKeys.stream()
+            .map(key -> keys.get(ByteBuffer.wrap(key)))
+            .filter(Objects::nonNull)
+            .flatMap(reserved -> reserved.reservations.stream())
+            .toList();
+    return () -> heldReservations.stream().allMatch(reservation -> reservation.ended);
   }
 
   /** Returns the held reservations, in order of arrival. */

@@ -15,6 +15,7 @@ import dev.currant.core.wire.ReservationRecord;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -121,6 +122,11 @@ public final class VoterRules {
   /** Returns whether this voter holds a reservation whose result may extend a deadline. */
   public boolean holdsRenewal() {
     return reservations.streamRenewals().findAny().isPresent();
+  }
+
+  /** See {@code Replica.watchReservations}. */
+  public BooleanSupplier watchReservations(List<byte[]> keys) {
+    return reservations.watchReservations(keys);
   }
 
   public long getReservationCount() {

@@ -1,5 +1,6 @@
 package dev.currant.core.sequencer;
 
+import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.sequencer.ReceiptTable.Answer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowAttributes;
@@ -35,6 +36,7 @@ final class BatchEvaluator {
   private final long stamp;
   private final UpdateEvaluator evaluator;
   private final long shardLeadMillis;
+  private final boolean recordsSkippedUpdates;
   private long lastVersion;
   private boolean isDeadlineFinal;
   private long finalLeadMillis;
@@ -44,9 +46,11 @@ final class BatchEvaluator {
       Entry base,
       long purgeBound,
       long stamp,
-      DeadlineClock clock,
-      long nowNanos,
+      LocalReplica local,
       Function<byte[], HashIndex> hashIndexer) {
+    DeadlineClock clock = local.deadlineClock;
+    long nowNanos = local.getNowNanos();
+    this.recordsSkippedUpdates = local.recordsSkippedUpdates();
     this.base = base;
     this.purgeBound = purgeBound;
     this.stamp = stamp;
@@ -141,10 +145,12 @@ final class BatchEvaluator {
 
   /**
    * Until its shard has purged, a key that was never written may still get a backfilled row, which
-   * the update would have changed or deleted. A result makes that row lose, and its import notice.
+   * the update would have changed or deleted. A result makes that row lose, and its node report
+   * that.
    */
   private boolean requiresTombstone(Update update, UpdateReply reply) {
-    return getBaseVersion() == Versions.NEVER_WRITTEN
+    return recordsSkippedUpdates
+        && getBaseVersion() == Versions.NEVER_WRITTEN
         && reply.status() == UpdateReply.Status.SKIPPED
         && !(update instanceof Update.Expire expire && expire.expiry().kind() == Expiry.Kind.KEEP);
   }

@@ -113,12 +113,7 @@ final class KeyQueues {
             ? 0
             : local.slots.getView().getPurgeBound(base.getSlot(), local.purgeBound.getKnownBound());
     return new BatchEvaluator(
-        local.expiryBound.finalizeIfCovered(base),
-        purgeBound,
-        stamp,
-        local.deadlineClock,
-        local.getNowNanos(),
-        queue::indexHash);
+        local.expiryBound.finalizeIfCovered(base), purgeBound, stamp, local, queue::indexHash);
   }
 
   private void observePayload(Payload payload) {

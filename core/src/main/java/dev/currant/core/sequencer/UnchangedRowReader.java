@@ -107,8 +107,7 @@ final class UnchangedRowReader {
               local.expiryBound.finalizeIfCovered(row),
               /* purgeBound= */ 0,
               local.clock.readClock(),
-              local.deadlineClock,
-              local.getNowNanos(),
+              local,
               HashIndex::new);
       for (Attempt attempt : attempts) {
         List<UpdateReply> replies = evaluator.evaluateIfUnchanged(attempt);

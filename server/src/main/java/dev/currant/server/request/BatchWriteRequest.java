@@ -15,8 +15,11 @@ import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +139,9 @@ public final class BatchWriteRequest extends KeyRequest {
 
     private @Nullable LocalReplicaView coordinator;
 
+    /** The rows of a committed backfill that {@link BackfillVerifier} has failed. */
+    private Map<Integer, Outcome> failuresByRowIndex = Map.of();
+
     Batch(RowBatch rows) {
       this.rows = rows;
     }
@@ -146,6 +152,10 @@ public final class BatchWriteRequest extends KeyRequest {
       LocalReplicaView replica = dispatcher.shard.getServingView();
       if (replica == null) {
         attemptRowsSingly();
+      } else if (settings.options.backfill && dispatcher.writes.backfillVerifier.isBacklogged()) {
+        operation.completeOperation(
+            Outcome.createFailure(
+                ErrorCode.BUSY, "backfills arrive faster than their keys are read"));
       } else if (!dispatcher.writes.rejectLateWrite(operation, nowNanos)) {
         coordinator = replica;
         beginWait(operation, WaitReason.REPLICATION, nowNanos);
@@ -162,11 +172,26 @@ public final class BatchWriteRequest extends KeyRequest {
 
     @Override
     public void onSuccess(Long batchVersion) {
-      dispatcher.executeTask(
-          () -> {
-            dispatcher.shard.mergeSessionClock(settings.token, Objects.requireNonNull(coordinator));
-            operation.completeOperation(Outcome.createWrite(batchVersion));
-          });
+      if (settings.options.backfill) {
+        dispatcher.writes.backfillVerifier.verifyRows(
+            Objects.requireNonNull(coordinator),
+            IntStream.range(0, rows.getRowCount()).mapToObj(this::copyKey).toList(),
+            operation.deadlineNanos,
+            failures -> completeBatch(batchVersion, failures));
+      } else {
+        dispatcher.executeTask(() -> completeBatch(batchVersion, Map.of()));
+      }
+    }
+
+    private byte[] copyKey(int rowIndex) {
+      int offset = rows.getKeyOffset(rowIndex);
+      return Arrays.copyOfRange(rows.getBytes(), offset, offset + rows.getKeyLength(rowIndex));
+    }
+
+    private void completeBatch(long batchVersion, Map<Integer, Outcome> failures) {
+      failuresByRowIndex = failures;
+      dispatcher.shard.mergeSessionClock(settings.token, Objects.requireNonNull(coordinator));
+      operation.completeOperation(Outcome.createWrite(batchVersion));
     }
 
     @Override
@@ -203,8 +228,11 @@ public final class BatchWriteRequest extends KeyRequest {
     }
 
     void writeItems(RespWriter writer) {
-      Outcome outcome = operation.getOutcome();
       for (int index = 0; index < rows.getRowCount(); index++) {
+        Outcome outcome =
+            failuresByRowIndex.isEmpty()
+                ? operation.getOutcome()
+                : failuresByRowIndex.getOrDefault(index, operation.getOutcome());
         if (!rowOperations.isEmpty()) {
           WriteRequest.writeItem(writer, rowOperations.get(index).getOutcome());
         } else if (outcome.isFailure()) {

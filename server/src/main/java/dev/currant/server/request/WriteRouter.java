@@ -13,6 +13,7 @@ import dev.currant.protocol.HealthState;
 import dev.currant.protocol.Versions;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -28,6 +29,8 @@ final class WriteRouter {
   /** The client must get {@code UNAVAILABLE} before it has to report {@code UNKNOWN}. */
   private static final long EARLY_REJECTION_NANOS = 15_000_000;
 
+  final BackfillVerifier backfillVerifier;
+
   private final IoThread thread;
   private final Clock clock;
   private final LocalShard shard;
@@ -41,6 +44,7 @@ final class WriteRouter {
     this.shard = shard;
     this.forwarder = forwarder;
     this.remoteCalls = remoteCalls;
+    this.backfillVerifier = new BackfillVerifier(thread.getEventLoop(), clock, shard);
     this.handoffQueue =
         new HandoffQueue(
             shard::beginPipeline, shard::isInHandoff, this::retryWrite, thread.getEventLoop());
@@ -316,13 +320,20 @@ final class WriteRouter {
 
     @Override
     public void onSuccess(T result) {
-      thread
-          .getEventLoop()
-          .execute(
-              () -> {
-                shard.mergeSessionClock(write.getToken(), replica);
-                write.completeOperation(outcomeFactory.apply(result));
-              });
+      if (write.request.settings.options.backfill) {
+        backfillVerifier.verifyRows(
+            replica,
+            List.of(write.key),
+            write.deadlineNanos,
+            failures -> completeWrite(failures.getOrDefault(0, outcomeFactory.apply(result))));
+      } else {
+        thread.getEventLoop().execute(() -> completeWrite(outcomeFactory.apply(result)));
+      }
+    }
+
+    private void completeWrite(Outcome outcome) {
+      shard.mergeSessionClock(write.getToken(), replica);
+      write.completeOperation(outcome);
     }
 
     @Override
