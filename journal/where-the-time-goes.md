@@ -8,3 +8,11 @@ One machine cannot answer these: its packets cost a tenth of those between virtu
 3. What do plain reads cost the Java client's reads, and are they faster at read replicas?
 
 The smallest cluster for them has 6 nodes of eight cores, 12 clients of four and a hub. No machine is exchanged, and no run is dropped.
+
+## Questions for the full size
+One shard was within 1.0 to 1.5 times the bare network, so it does not show the tail of [the last full-size run](scale-four-shards.md).
+
+1. With 16 clients per node and 8 connections per client, what is the bare round trip during the load, and in which stage are the slowest 1%?
+2. Why did writes and reads fail outside any fault?
+
+The cluster has 24 nodes of eight cores, 48 clients of four and a hub. No machine is exchanged for its speed.
