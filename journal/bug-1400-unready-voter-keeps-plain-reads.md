@@ -39,3 +39,5 @@ At 2,000 plain reads/s it ended after 0.5 s, and that catch-up was about as shor
 - **After a freeze of 8 s** (`--freeze`, two runs), the backlog of 80,000 reads ended 1.8 s after the waking, without a failure.
   In the traced run the first reply took 0.7 s. The read replica got about 700 commands before the voter had caught up, and the voter answered the rest itself in 0.7 s.
   So the reads are forwarded, but a node's first forwarded reads are slow. Whether that is the new TLS connection or code that is not compiled yet was not separated.
+
+With `warm_up=true`, one run each: the freeze's backlog ended after 1.0 s, and the rebuilt voter had a p99 of 517, 258 and 16 ms in its first three seconds.

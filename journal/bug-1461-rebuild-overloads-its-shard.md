@@ -101,16 +101,17 @@ That host's TCP uses BBR. With CUBIC to the clients, as the docs advise (`--cubi
 | Replies that wait for room in a client's socket are a signal. | Under a packet cap the delay swung between 1 and 45 ms, which looks like jitter. |
 | Notices and reply backlogs that last for 5 s are ignored for 25 s, each by itself. | A slow reader or an overloaded forwarding link must neither stop a rebuild nor hide the other signals. |
 
-Read p99 at the donor in ms, and the rebuild's seconds. One run per cell, on five cores.
+Read p99 at the donor in ms, and the rebuild's seconds. Each pair is one run on five cores, or with a star on three. The earlier build's run with 118 ms overlapped a compilation.
 
 | Limit | Before | Without the reply signal | With it |
 | --- | --- | --- | --- |
-| Bytes, BBR | 2,114; 48 | 17; 67 | 24; 50 |
+| Bytes, BBR | 2,114; 48 and 698; 52* | 17; 67 | 24; 50 and 81; 55* |
 | Bytes, `--cubic` | 118; 53 | 14; 49 | |
-| Packets, `--cubic` | | 2,858; 42 | 28; 54 |
+| Packets, `--cubic` | 1,782; 39* | 2,858; 42 | 28; 54 and 21; 41 |
 | Packets without a queue, `--cubic` | | 23,277; 36 | **34,436**; 60 |
 
-Only the first row's last cell has the final limits of the signal. The other new runs had twice the jitter, and ended the signal at a quarter.
+In the run with 81 ms, the other voter had 62, and packets were up to 176 ms late before the rebuild.
+That run and those with 24 and 21 ms have the final limits of the signal. The other new runs had twice the jitter, and ended the signal at a quarter.
 With those, the emulator's 20 ms of jitter, which changes slowly, held the signal for up to a second: 550 MB took 22 s. With the final ones, 506 MB took 8 s.
 At 5 ms of jitter, and at 1% loss in bursts of 20, a node that had missed 80 MB served after 5 and 7 s.
 
@@ -125,8 +126,9 @@ Not built: a signal from the mean delay, which needs periodic pauses and would b
 
 ## What stays
 
-- A read p99 of 10 ms is not met during a capped rebuild: the donor's clients had 14 to 28 ms.
+- A read p99 of 10 ms is not met during a capped rebuild: the donor's clients had 21 to 81 ms with the final build.
 - **Under a limit that drops packets without a queue, the donor's only client connection falls behind for good.** It got half of its replies, and its backlog stayed while the transfer fell to 1.3 MB/s. No signal precedes the first loss there.
+  It needs no rebuild: in a control run with one pause of 0.3 s, both remaining voters had a p99 of 9 s.
 - An unrelated signal for almost exactly a tolerated share of the time holds the rate where it is.
 - On a link with a queue per flow, other members' streams are not protected. The destination of a slot move sends no notices.
 - A failed fetch loses the slots that are older than the donor's log.
