@@ -4,9 +4,9 @@ import dev.currant.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes each request of a client as it ends, for metrics. A batch is one request per shard, and
- * a hit of the near cache is none. It is called on several threads, mostly I/O threads, and must
- * not block.
+ * Observes each request of a client as it ends, for metrics. A batch is one or two requests per
+ * shard, and a hit of the near cache is none. It is called on several threads, mostly I/O threads,
+ * and must not block.
  */
 @FunctionalInterface
 public interface RequestListener {

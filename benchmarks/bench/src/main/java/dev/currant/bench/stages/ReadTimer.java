@@ -41,6 +41,8 @@ public final class ReadTimer {
     }
     if (trace.attemptCount > 1) {
       readClass = "repeated";
+    } else if (trace.hasAwaitedLease) {
+      readClass = "lease_wait";
     } else {
       readClass = trace.enqueueNanos == trace.startNanos ? "sent" : "delayed_miss";
     }

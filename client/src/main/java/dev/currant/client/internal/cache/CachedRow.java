@@ -104,6 +104,10 @@ public final class CachedRow {
     return lastLease == null ? renewedLease : lastLease;
   }
 
+  boolean isRenewable() {
+    return finalLease == null;
+  }
+
   /** Of concurrent calls any may win, since each passes a lease that applies to the row. */
   void endRenewal(Lease lastLease) {
     if (finalLease == null) {

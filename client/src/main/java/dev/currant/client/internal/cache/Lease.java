@@ -41,6 +41,22 @@ final class Lease {
         && elapsedMillis < durationNanos / NANOS_PER_MILLI;
   }
 
+  /** Returns for how long this lease may have been invalid at {@code nowNanos}, or 0. */
+  long computeLapseNanos(long nowNanos) {
+    // The comparison of wall clocks in whole milliseconds costs up to 2 of them.
+    return Math.max(0, nowNanos - startNanos - Math.max(0, durationNanos - 2 * NANOS_PER_MILLI));
+  }
+
+  /** Returns whether a next lease of {@code nextStartNanos}, half as long, covers the call. */
+  boolean expectsCoverage(long nextStartNanos, long callStartNanos) {
+    return durationNanos > 0 && callStartNanos - nextStartNanos < durationNanos / 2;
+  }
+
+  /** Returns for how long a row with {@code version} had not changed when this lease began. */
+  long computeAgeNanos(long version) {
+    return coveredClock - version;
+  }
+
   boolean coversSession(long sessionClock) {
     return sessionClock <= coveredClock;
   }

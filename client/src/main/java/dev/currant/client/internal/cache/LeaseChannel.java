@@ -9,7 +9,11 @@ public final class LeaseChannel {
   /** The node publishes a new lease about this often. */
   private static final long REQUEST_INTERVAL_NANOS = 2_000_000;
 
-  private static final int MAX_UNANSWERED_COUNT = 8;
+  /** With this many unanswered requests, the interval is just short enough to cover every call. */
+  private static final int MAX_FREQUENT_COUNT = 8;
+
+  private static final long SLOW_REQUEST_INTERVAL_NANOS = 5_000_000;
+  private static final int MAX_UNANSWERED_COUNT = 32;
 
   private final NearCache cache;
   private final ArrayDeque<LeaseRequest> unansweredRequests = new ArrayDeque<>();
@@ -22,7 +26,11 @@ public final class LeaseChannel {
 
   /** Returns whether the caller must send a {@code LEASE} now, ahead of its next reads. */
   public boolean startRequestIfDue(long nowNanos, long wallMillis) {
-    if ((latestRequest != null && nowNanos - latestRequest.sentNanos < REQUEST_INTERVAL_NANOS)
+    long intervalNanos =
+        unansweredRequests.size() < MAX_FREQUENT_COUNT
+            ? REQUEST_INTERVAL_NANOS
+            : SLOW_REQUEST_INTERVAL_NANOS;
+    if ((latestRequest != null && nowNanos - latestRequest.sentNanos < intervalNanos)
         || unansweredRequests.size() == MAX_UNANSWERED_COUNT) {
       return false;
     }
@@ -34,6 +42,19 @@ public final class LeaseChannel {
   /** Returns the request that precedes a read which is sent now. */
   public @Nullable LeaseRequest getLatestRequest() {
     return latestRequest;
+  }
+
+  public boolean hasUnansweredRequest() {
+    return !unansweredRequests.isEmpty();
+  }
+
+  /** Returns whether an unanswered request will probably extend {@code renewal} to the call. */
+  public boolean expectsLease(Renewal renewal, long callStartNanos) {
+    LeaseRequest request = unansweredRequests.peekLast();
+    return request != null
+        && latestReply != null
+        && (renewal.equals(latestReply.renewal) || renewal.equals(latestReply.nilRenewal))
+        && latestReply.lease.expectsCoverage(request.sentNanos, callStartNanos);
   }
 
   /** Handles the reply to the oldest unanswered request; {@code grant} is null for an error. */

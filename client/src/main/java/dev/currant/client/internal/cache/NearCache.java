@@ -7,6 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that one client has read, by {@link LeaseGrant#hashKey}. Thread-safe. */
 public final class NearCache {
+  /**
+   * A row is expected to be renewed if its age is this many times the lapse. Whatever a key's write
+   * rate, the expectation is then wrong for at most 1 of 16e = 43 of its reads.
+   */
+  private static final int MIN_AGE_TO_LAPSE_RATIO = 16;
+
+  /** A longer lapse means that the row's connection is not in use. */
+  private static final long MAX_LAPSE_NANOS = 250_000_000;
+
+  /** A grant lists the changes up to this long after the call that it covers. */
+  private static final long GRANT_DELAY_NANOS = 2_000_000;
+
   final RowTable rows;
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
@@ -37,11 +49,8 @@ public final class NearCache {
       long wallMillis,
       Consumer<byte[]> refresher) {
     long sessionClock = tracker.getRequiredClock(floorClock);
-    CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
-    if (row == null
-        || !row.hasKey(key)
-        || !row.tracker.equals(tracker)
-        || row.mayHaveExpired(nowNanos)) {
+    CachedRow row = peekRow(key, tracker, nowNanos);
+    if (row == null) {
       return null;
     }
     row.countUse();
@@ -57,6 +66,36 @@ public final class NearCache {
     }
     hitCount.increment();
     return row;
+  }
+
+  /**
+   * After a miss, returns the row's renewal if its next lease will probably give a hit, or null.
+   */
+  public @Nullable Renewal findLapsedRenewal(
+      byte[] key, VersionTracker tracker, long floorClock, long nowNanos) {
+    CachedRow row = peekRow(key, tracker, nowNanos);
+    if (row == null) {
+      return null;
+    }
+    Lease lease = row.renewal.lease;
+    long lapseNanos = lease.computeLapseNanos(nowNanos);
+    return row.isRenewable()
+            && lease.coversSession(tracker.getRequiredClock(floorClock))
+            && lapseNanos < MAX_LAPSE_NANOS
+            && lease.computeAgeNanos(row.getVersion())
+                > MIN_AGE_TO_LAPSE_RATIO * (lapseNanos + GRANT_DELAY_NANOS)
+        ? row.renewal
+        : null;
+  }
+
+  private @Nullable CachedRow peekRow(byte[] key, VersionTracker tracker, long nowNanos) {
+    CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
+    return row != null
+            && row.hasKey(key)
+            && row.tracker.equals(tracker)
+            && !row.mayHaveExpired(nowNanos)
+        ? row
+        : null;
   }
 
   public void evictRow(byte[] key) {

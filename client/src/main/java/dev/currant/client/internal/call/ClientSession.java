@@ -11,6 +11,7 @@ import dev.currant.client.Session;
 import dev.currant.client.Update;
 import dev.currant.client.UpdateResult;
 import dev.currant.client.WriteResult;
+import dev.currant.client.internal.cache.Renewal;
 import dev.currant.client.internal.request.ChangesRequest;
 import dev.currant.client.internal.request.ExpiryRequest;
 import dev.currant.client.internal.request.GenerationRequest;
@@ -86,6 +87,9 @@ public final class ClientSession implements Session, TraceableReads {
       return CompletableFuture.completedFuture(hit);
     }
     ReadRequest request = new ReadRequest(dispatcher, tokens, options, key, cache != null);
+    if (cache != null) {
+      request.awaitedRenewal = cache.findLapsedRenewal(key, tokens, request.getStartNanos());
+    }
     request.trace = RequestTrace.createTrace(traceListener);
     return submitRequest(routes, request);
   }
@@ -105,9 +109,11 @@ public final class ClientSession implements Session, TraceableReads {
     if (keys.length == 0) {
       return CompletableFuture.completedFuture(new BatchResult(new Object[0]));
     }
-    // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
+    // Sorting (group, key index) pairs groups the keys at a cost independent of shard count. Each
+    // shard has a second group for the keys that lack only a lease.
     long[] pairs = new long[keys.length];
     int pairCount = 0;
+    @Nullable Renewal @Nullable [] renewals = null;
     SlotRoutes routes = getRoutes();
 
     MultiGetRequest.Batch batch =
@@ -127,26 +133,34 @@ public final class ClientSession implements Session, TraceableReads {
         batch.setOutcome(keyIndex, hit);
         continue;
       }
+      long group = 2L * dispatcher.getShard().shardIndex;
       if (cache != null) {
         cache.countMiss();
+        Renewal renewal = cache.findLapsedRenewal(key, tokens, nowNanos);
+        if (renewal != null) {
+          renewals = renewals == null ? new Renewal[keys.length] : renewals;
+          renewals[keyIndex] = renewal;
+          group++;
+        }
       }
       batch.copyKey(keyIndex, key);
-      pairs[pairCount++] = (long) dispatcher.getShard().shardIndex << 32 | keyIndex;
+      pairs[pairCount++] = group << 32 | keyIndex;
     }
     batch.countFinishedItems(keys.length - pairCount);
     Arrays.sort(pairs, 0, pairCount);
     int end = 0;
     while (end < pairCount) {
       int start = end;
-      int shardIndex = (int) (pairs[start] >>> 32);
-      while (end < pairCount && pairs[end] >>> 32 == shardIndex) {
+      int group = (int) (pairs[start] >>> 32);
+      while (end < pairCount && pairs[end] >>> 32 == group) {
         end++;
       }
       int[] keyIndexes = new int[end - start];
       Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
-      ShardDispatcher dispatcher = getDispatcher(shardIndex);
+      ShardDispatcher dispatcher = getDispatcher(group / 2);
       MultiGetRequest request = new MultiGetRequest(dispatcher, tokens, options, batch, keyIndexes);
       request.routes = routes;
+      request.awaitedRenewal = renewals == null ? null : renewals[keyIndexes[0]];
       request.trace = RequestTrace.createTrace(traceListener);
       dispatcher.submitRequest(request);
     }

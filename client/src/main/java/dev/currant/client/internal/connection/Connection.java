@@ -139,6 +139,10 @@ public final class Connection {
     return isLastReadTruncated && loop.hasUnreadInput();
   }
 
+  public boolean hasUnansweredReads() {
+    return inFlight.hasReads() || sender.hasReadsAwaitingLease();
+  }
+
   /** Returns the last error that a probe got, which says why the node does not serve. */
   public String getProbeError() {
     return probeError;
@@ -200,7 +204,7 @@ public final class Connection {
   public void flushRequests(boolean isThreadBusy) throws IOException {
     // A caller that waits for each reply has nothing in flight, and a hold would only slow it.
     boolean isCongested =
-        inFlight.hasReads()
+        hasUnansweredReads()
             && detector.delay.getStandingNanos() >= SendCoalescer.MIN_CONGESTED_DELAY_NANOS;
     if (!(isThreadBusy || isCongested) || !sender.hasQueuedRequests()) {
       flushCommands();
@@ -305,7 +309,7 @@ public final class Connection {
         handleReply(reader, nowNanos);
       }
     }
-    detector.recordReceive(nowNanos, inFlight.hasReads());
+    detector.recordReceive(nowNanos, hasUnansweredReads());
     if (inFlight.hasWrites()) {
       detector.recordUnansweredWrites(nowNanos);
     }
@@ -369,6 +373,7 @@ public final class Connection {
     }
     if (tag == RequestEncoder.LEASE_TAG && leases != null) {
       leases.receiveGrant(error == null ? reader.readLeaseGrant() : null);
+      sender.releaseReadsAwaitingLease(read -> listener.handleReply(read, null, nowNanos));
       return;
     }
     Request request = inFlight.removeRequest(tag);

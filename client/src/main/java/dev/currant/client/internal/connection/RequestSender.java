@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class RequestSender {
   private final RequestEncoder encoder;
   private final int attemptBit;
   private final @Nullable LeaseChannel leases;
+  private final @Nullable LeaseWaitQueue leaseWaitQueue;
   private boolean hasNewReads;
   private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
   private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
@@ -66,6 +68,7 @@ public final class RequestSender {
       int attemptBit,
       @Nullable LeaseChannel leases) {
     this.leases = leases;
+    this.leaseWaitQueue = leases == null ? null : new LeaseWaitQueue(leases);
     this.channel = channel;
     this.inFlight = inFlight;
     this.encoder = encoder;
@@ -91,12 +94,26 @@ public final class RequestSender {
     return !queuedRequests.isEmpty();
   }
 
+  boolean hasReadsAwaitingLease() {
+    return leaseWaitQueue != null && !leaseWaitQueue.isEmpty();
+  }
+
+  /** Passes on the reads that the latest grant answers, and queues those that need a reply. */
+  void releaseReadsAwaitingLease(Consumer<Request> answeredReads) {
+    if (leaseWaitQueue != null) {
+      leaseWaitQueue.releaseReads(answeredReads, this::enqueueRequest);
+    }
+  }
+
   boolean hasBacklog() {
     return backlogStartNanos != Times.NEVER;
   }
 
   /** Takes back the attempts of which no byte was sent. */
   public void withdrawQueuedRequests() {
+    if (leaseWaitQueue != null) {
+      queuedRequests.addAll(leaseWaitQueue.removeReads());
+    }
     queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
     queuedRequests.clear();
     backlogStartNanos = Times.NEVER;
@@ -154,7 +171,8 @@ public final class RequestSender {
       }
     }
     while (!controlCommands.isEmpty() || canSendRequest()) {
-      if (!writeChunk(encodeChunk(clock.getNanos(), clock.getWallMillis()))) {
+      int entryCount = encodeChunk(clock.getNanos(), clock.getWallMillis());
+      if (encoder.writer.getSize() > 0 && !writeChunk(entryCount)) {
         return false;
       }
     }
@@ -167,6 +185,8 @@ public final class RequestSender {
     while (!controlCommands.isEmpty()) {
       encoder.writer.writeRaw(controlCommands.remove());
     }
+    // A lone read on an idle connection is sent: its lease may have lapsed long ago.
+    boolean hasEarlierLease = leases != null && leases.hasUnansweredRequest();
     if (leases != null && hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis)) {
       encoder.encodeLeaseRequest();
     }
@@ -178,6 +198,16 @@ public final class RequestSender {
         request.owner.handleSkippedAttempt(request, nowNanos);
         continue;
       }
+      boolean awaitsLease =
+          leaseWaitQueue != null
+              && (hasEarlierLease || entryCount > 0)
+              && leaseWaitQueue.tryAddRead(request);
+      if (request.trace != null) {
+        request.trace.recordSend(attemptBit, awaitsLease, nowNanos);
+      }
+      if (awaitsLease) {
+        continue;
+      }
       if (entryCount == chunkEntries.length) {
         chunkEntries = Arrays.copyOf(chunkEntries, 2 * entryCount);
       }
@@ -186,9 +216,6 @@ public final class RequestSender {
       chunkEntries[entryCount++] = encoder.writer.getSize();
       chunkEntries[entryCount++] = tag;
       request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());
-      if (request.trace != null) {
-        request.trace.recordSend(attemptBit, nowNanos);
-      }
       encoder.encodeRequest(request, tag);
     }
     return entryCount;

@@ -130,18 +130,24 @@ public final class MultiGetRequest extends Request {
   public boolean takeCachedResults(Function<byte[], @Nullable ReadResult> cache) {
     long[] versions = Objects.requireNonNull(minimumVersions);
     int[] missedKeyIndexes = new int[keyIndexes.length];
+    long[] missedVersions = new long[keyIndexes.length];
     int missCount = 0;
     for (int index = 0; index < keyIndexes.length; index++) {
       int keyIndex = keyIndexes[index];
+      if (batch.outcomes[keyIndex] != null) {
+        continue;
+      }
       ReadResult hit = cache.apply(batch.keys[keyIndex]);
       if (hit != null) {
         batch.outcomes[keyIndex] = hit;
       } else {
-        versions[missCount] = versions[index];
+        missedVersions[missCount] = versions[index];
         missedKeyIndexes[missCount++] = keyIndex;
       }
     }
-    if (missCount > 0) {
+    // The reply to a sent attempt has an item for each key.
+    if (missCount > 0 && sentMask == 0) {
+      minimumVersions = missedVersions;
       batch.missingItemCount.addAndGet(missCount - keyIndexes.length);
       keyIndexes = Arrays.copyOf(missedKeyIndexes, missCount);
     }

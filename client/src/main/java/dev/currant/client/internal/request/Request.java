@@ -5,6 +5,7 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestListener.Operation;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
+import dev.currant.client.internal.cache.Renewal;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
@@ -47,6 +48,9 @@ public abstract class Request extends RoutedRequest<Request> {
 
     void handleRequestTimer(Request request, long nowNanos);
 
+    /** Takes the near cache's results for {@code read}, and returns whether none is missing. */
+    boolean tryAnswerFromCache(Request read);
+
     /** Sets the expiry of the attempt of {@code write} that is being sent. */
     void setExpiry(Request write, long timeoutNanos, long nowNanos);
 
@@ -87,6 +91,9 @@ public abstract class Request extends RoutedRequest<Request> {
 
   /** The replicas that were sent such an attempt. */
   int currentTokenMask;
+
+  /** Not null while this read's rows are cached, and probably lack only the next lease of this. */
+  public @Nullable Renewal awaitedRenewal;
 
   /** The lease request that preceded the latest attempt at a connection with leases. */
   @Nullable LeaseRequest leaseRequest;
@@ -223,7 +230,7 @@ public abstract class Request extends RoutedRequest<Request> {
     return false;
   }
 
-  /** Takes the hits of {@code cache} before the first attempt. Returns true if no key remains. */
+  /** Takes the hits of {@code cache}. Returns true if no key remains. */
   public boolean takeCachedResults(Function<byte[], @Nullable ReadResult> cache) {
     return false;
   }

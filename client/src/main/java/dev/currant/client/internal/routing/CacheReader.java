@@ -4,6 +4,7 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.CachedRow;
 import dev.currant.client.internal.cache.NearCache;
+import dev.currant.client.internal.cache.Renewal;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.ReadRequest;
@@ -12,6 +13,7 @@ import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.routing.Times;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,14 +71,29 @@ public final class CacheReader {
     return new ReadResult(row.copyValue(), row.isHash(), row.getVersion(), 1, ReadPath.LEASE);
   }
 
-  /** As {@link #findResult}, for a miss that was counted. */
-  @Nullable ReadResult retryMiss(
-      byte[] key, SessionTokens session, long nowNanos, long wallMillis) {
-    ReadResult hit = findResult(key, session, nowNanos, wallMillis);
-    if (hit != null) {
-      cache.discountMiss();
-    }
-    return hit;
+  /** See {@link NearCache#findLapsedRenewal}. */
+  public @Nullable Renewal findLapsedRenewal(byte[] key, SessionTokens session, long nowNanos) {
+    return cache.findLapsedRenewal(key, tracker, session.getFloorClock(shard), nowNanos);
+  }
+
+  /**
+   * Looks the keys of {@code read} up again, and returns whether none is missing. A lease that
+   * covers the start of a call proves rows current for it, however late that lease arrives.
+   *
+   * @param isCounted whether the keys have been counted as misses
+   */
+  boolean retryRead(Request read, boolean isCounted) {
+    long startNanos = read.getStartNanos();
+    long elapsedMillis = (shard.clock.getNanos() - startNanos) / Times.NANOS_PER_MILLI;
+    long startWallMillis = shard.clock.getWallMillis() - elapsedMillis;
+    return read.takeCachedResults(
+        key -> {
+          ReadResult hit = findResult(key, read.session, startNanos, startWallMillis);
+          if (hit != null && isCounted) {
+            cache.discountMiss();
+          }
+          return hit;
+        });
   }
 
   public void countMiss() {

@@ -263,7 +263,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
   @Override
   public void handleReadiness(boolean readable, boolean writable) {
     loop.recordSocketEvent();
-    if (!local && readable && connection != null && connection.inFlight.hasReads()) {
+    if (!local && readable && connection != null && connection.hasUnansweredReads()) {
       owner.readLocalReplies();
     }
     runOperation(current -> current.handleReadiness(readable, writable));
@@ -271,7 +271,7 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
   /** Handles the replies that have arrived, if a read is unanswered or the node is suspected. */
   void readArrivedReplies() {
-    if (connection != null && (connection.inFlight.hasReads() || getSuspectedNanos() != NEVER)) {
+    if (connection != null && (connection.hasUnansweredReads() || getSuspectedNanos() != NEVER)) {
       runOperation(Connection::drainReplies);
     }
   }

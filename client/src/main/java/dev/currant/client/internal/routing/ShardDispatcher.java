@@ -49,6 +49,9 @@ public final class ShardDispatcher
    */
   private static final long MAX_VERSION_POLLING_NANOS = 20 * NANOS_PER_MILLI;
 
+  /** A miss that has queued for this long tries the near cache again before it is sent. */
+  private static final long MIN_CACHE_RETRY_NANOS = 4 * NANOS_PER_MILLI;
+
   private static final long RETRY_DELAY_NANOS = 50 * NANOS_PER_MILLI;
 
   /**
@@ -76,7 +79,6 @@ public final class ShardDispatcher
 
   private final @Nullable CacheReader cacheReader;
   private final @Nullable SharedMisses sharedMisses;
-  private final @Nullable DelayedMisses delayedMisses;
   private final Node[] nodes;
   private final ShardRouter<Request, Node> router;
   private final ReadReplicaSet readReplicaSet;
@@ -110,7 +112,6 @@ public final class ShardDispatcher
             ? null
             : new CacheReader(this, loop, topology, cache, tracker);
     this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, loop, cacheReader);
-    this.delayedMisses = cacheReader == null ? null : new DelayedMisses(this, loop, cacheReader);
     this.nodes = new Node[topology.regions.size()];
     Arrays.setAll(nodes, index -> new Node(this, context, loop, index, 1 << index, null));
     this.router =
@@ -260,18 +261,33 @@ public final class ShardDispatcher
   /** Another region grants no lease in time, so its answer could not serve other reads. */
   private boolean tryAwaitCache(Request request, long nowNanos) {
     if (sharedMisses == null
-        || delayedMisses == null
+        || cacheReader == null
         || !request.isCacheMiss()
         || !CacheReader.allowsHit(request.options)) {
       return false;
     }
     Node target = router.selectReadTarget(nowNanos);
-    return target != null
-        && target.isLocal()
-        && target.isReady()
-        && (delayedMisses.tryDelayRead(request, nowNanos)
-            || (request instanceof ReadRequest read
-                && sharedMisses.tryShareRequest(read, target.getRoundTripNanos(), nowNanos)));
+    if (target == null || !target.isLocal() || !target.isReady()) {
+      request.awaitedRenewal = null;
+      return false;
+    }
+    if (request.awaitedRenewal == null
+        ? nowNanos - request.getStartNanos() >= MIN_CACHE_RETRY_NANOS
+        : request.awaitedRenewal.coversCall(request.getStartNanos())) {
+      request.awaitedRenewal = null;
+      // The misses of a batch are counted by its caller.
+      if (cacheReader.retryRead(request, /* isCounted= */ !(request instanceof ReadRequest))) {
+        finishRequest(request, null);
+        return true;
+      }
+    }
+    return request instanceof ReadRequest read
+        && sharedMisses.tryShareRequest(read, target.getRoundTripNanos(), nowNanos);
+  }
+
+  @Override
+  public boolean tryAnswerFromCache(Request read) {
+    return cacheReader != null && cacheReader.retryRead(read, /* isCounted= */ true);
   }
 
   @Override
@@ -560,9 +576,6 @@ public final class ShardDispatcher
       request.session.mergeShardTokens();
     }
     loop.completeRequest(request, error);
-    if (delayedMisses != null) {
-      delayedMisses.releaseWaitingReads(request);
-    }
     if (sharedMisses != null && request instanceof ReadRequest read) {
       sharedMisses.releaseWaitingReads(read);
     } else if (!request.isRead()) {

@@ -53,6 +53,7 @@ final class SharedMisses {
     ByteBuffer key = ByteBuffer.wrap(read.key);
     Group group = groupsByKey.get(key);
     if (group != null && nowNanos < group.waitEndNanos()) {
+      read.awaitedRenewal = null;
       group.waitingReads().add(read);
       loop.timers.advanceTimer(read, Math.min(read.deadlineNanos, group.waitEndNanos()));
       return true;

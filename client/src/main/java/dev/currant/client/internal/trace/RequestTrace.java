@@ -27,6 +27,9 @@ public final class RequestTrace {
   public long finishNanos;
   public int attemptCount;
 
+  /** Whether an attempt waited for a {@code LEASE} instead of being sent. */
+  public boolean hasAwaitedLease;
+
   /** The node of the last reply. */
   public String nodeId = "";
 
@@ -48,7 +51,8 @@ public final class RequestTrace {
     }
   }
 
-  public void recordSend(int attemptBit, long nowNanos) {
+  public void recordSend(int attemptBit, boolean awaitsLease, long nowNanos) {
+    hasAwaitedLease |= awaitsLease;
     sendNanosByAttempt[Integer.numberOfTrailingZeros(attemptBit)] = nowNanos;
     if (firstSendNanos == 0) {
       firstSendNanos = nowNanos;

@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.client.ClientStatistics;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.internal.MultiplexingClient;
 import dev.currant.client.internal.config.ClientSettings;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Runs a client whose I/O thread needs CPU time for its replies against healthy nodes. */
 class SlowClientTest {
   private static final int VALUE_BYTES = 2000;
+  private static final int SLOW_LINK_MILLIS = 24;
   private static final int CAPACITY_PER_SECOND = 4000;
   private static final long TRAFFIC_START_NANOS = 2 * SECOND;
   private static final long TRAFFIC_END_NANOS = 6 * SECOND;
@@ -52,9 +54,28 @@ class SlowClientTest {
     assertThat(traffic.client.getStatistics().failoverCount()).isLessThan(200);
   }
 
+  /** Every lease arrives expired, but still covers the calls that began before it ended. */
+  @Test
+  void clientBehindASlowLinkKeepsItsHits() {
+    ReadTraffic traffic = runTraffic(1000, /* stallNanos= */ 0, /* cachesBehindSlowLink= */ true);
+
+    assertThat(traffic.errors).isEmpty();
+    ClientStatistics statistics = traffic.client.getStatistics();
+    assertThat(statistics.lapsedLeaseCount()).isGreaterThan(traffic.requestCount / 2);
+    assertThat(statistics.nearCacheMissCount()).isLessThan(traffic.requestCount / 20);
+    assertThat(traffic.lastSecondLatenciesNanos)
+        .isNotEmpty()
+        .allMatch(nanos -> nanos < SLOW_LINK_MILLIS * MILLISECOND);
+  }
+
   private static ReadTraffic runTraffic(int readsPerSecond, long stallNanos) {
+    return runTraffic(readsPerSecond, stallNanos, /* cachesBehindSlowLink= */ false);
+  }
+
+  private static ReadTraffic runTraffic(
+      int readsPerSecond, long stallNanos, boolean cachesBehindSlowLink) {
     Scenario replicas = new Scenario(/* seed= */ 1, 3, 2);
-    replicas.setRoundTripsMillis(12, 70, 62);
+    replicas.setRoundTripsMillis(cachesBehindSlowLink ? SLOW_LINK_MILLIS : 12, 70, 62);
     replicas.addReadReplica(0);
     ServerScenario scenario = new ServerScenario(replicas);
     scenario.layout = ServerScenario.Layout.ONE_SHARD;
@@ -62,7 +83,7 @@ class SlowClientTest {
     scenario.ioThreadCount = 1;
     scenario.trafficEndNanos = TRAFFIC_END_NANOS;
     byte[] key = new KeySpace(replicas.longKeys, replicas.keySuffix).getKey(0);
-    ReadTraffic traffic = new ReadTraffic(key, readsPerSecond, stallNanos);
+    ReadTraffic traffic = new ReadTraffic(key, readsPerSecond, stallNanos, cachesBehindSlowLink);
     assertThat(
             ServerSimulation.runWorkload(scenario, (cluster, _) -> traffic.attachCluster(cluster))
                 .violations())
@@ -79,13 +100,15 @@ class SlowClientTest {
     private final byte[] key;
     private final int readsPerSecond;
     private final long stallNanos;
+    private final boolean cachesBehindSlowLink;
     private ServerCluster cluster;
     private SimulationContext context;
     private ClientMachine machine;
     private long requestCount;
     private int unansweredCount;
 
-    ReadTraffic(byte[] key, int readsPerSecond, long stallNanos) {
+    ReadTraffic(byte[] key, int readsPerSecond, long stallNanos, boolean cachesBehindSlowLink) {
+      this.cachesBehindSlowLink = cachesBehindSlowLink;
       this.key = key;
       this.readsPerSecond = readsPerSecond;
       this.stallNanos = stallNanos;
@@ -117,15 +140,20 @@ class SlowClientTest {
               /* login= */ null,
               /* tlsConnector= */ null,
               /* allowsPlaintextPassword= */ false,
-              /* nearCacheBytes= */ 0,
+              /* nearCacheBytes= */ cachesBehindSlowLink ? 1 << 20 : 0,
               /* ioThreadCount= */ 1,
               /* maxInFlightRequests= */ 65_536,
-              /* hedgeBudgetRatio= */ 0.02,
+              /* hedgeBudgetRatio= */ cachesBehindSlowLink ? 0 : 0.02,
               /* duplicatesFailoverReads= */ true,
               /* connectTimeout= */ Duration.ofSeconds(1),
               Duration.ofNanos(200_000),
               /* callbackExecutor= */ null);
-      machine = new ClientMachine(cluster, /* regionIndex= */ 0, /* meanPointsPerPreemption= */ 0);
+      // The client always takes region 0 for its own.
+      machine =
+          new ClientMachine(
+              cluster,
+              /* regionIndex= */ cachesBehindSlowLink ? 1 : 0,
+              /* meanPointsPerPreemption= */ 0);
       var _ =
           MultiplexingClient.connectAsync(settings, machine)
               .thenCompose(
