@@ -91,6 +91,8 @@ class BenchCommandTest {
         .assertFailure("must be a file in an existing directory");
     CommandResult.runCommand("bench", scenarioFile, "--html", scenarioFile)
         .assertFailure("would overwrite");
+    CommandResult.runCommand("bench", scenarioFile, "--slow-reads", directory.resolve("a.csv"))
+        .assertFailure("needs --stages");
   }
 
   private static void assertSeries(JsonNode measurements) {

@@ -48,7 +48,9 @@ class DistributedBenchTest {
             .doesNotContain("BROKEN")
             .containsPattern("met +min_worst_window_stale_reads")
             .containsPattern("met +stock_violations.*30 of 30 sold")
-            .containsPattern("met +compare_replicas");
+            .containsPattern("met +compare_replicas")
+            .containsPattern("(?s)in the clients.*java +slowest 1% +c .*plain +p40-p60 +sent ")
+            .containsPattern("(?s)in the nodes.*java +slowest 1% +all .*plain +p40-p60 +all ");
       }
       assertThat(runHubAndProcesses("--reuse-catalog=6").output())
           .containsPattern("BROKEN +certain_reads");
@@ -81,7 +83,8 @@ class DistributedBenchTest {
             directory.resolve("scenario.yaml"),
             "--topology=" + directory.resolve("cluster/topology.json"),
             "--hub=" + hub,
-            "--processes=3");
+            "--processes=3",
+            "--stages=2");
     return CommandResult.runCommand(Stream.concat(common, Stream.of(options)).toArray());
   }
 

@@ -38,6 +38,16 @@ final class PollPacerTest {
     assertThat(pacedCount / unpacedCount).isGreaterThan(0.98);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10000, 710000", "3000000, 0"})
+  void inputWaitedSinceThePreviousPollUnlessThisOneBlocked(long pollNanos, long expectedGapNanos) {
+    PollPacer pacer = new PollPacer(INTERVAL_NANOS, 0);
+    pacer.observePoll(SECOND);
+    pacer.observePollStart(SECOND + INTERVAL_NANOS);
+    pacer.observePoll(SECOND + INTERVAL_NANOS + pollNanos);
+    assertThat(pacer.getGapNanos()).isEqualTo(expectedGapNanos);
+  }
+
   @Test
   void pacingResumesAfterBlockingClientsLeave() {
     ThreadModel thread = new ThreadModel(INTERVAL_NANOS).runClosedLoop(1).runOpenLoop(10_000);

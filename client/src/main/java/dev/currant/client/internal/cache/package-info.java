@@ -24,6 +24,10 @@
  * written thousands of times a second stays cached, and every background packet follows two reads
  * that needed none. Concurrent misses of one key wait up to 2 ms for the first one's row.
  *
+ * <p>A lease covers every call that began before its end, even if it arrives later. So a read whose
+ * row lacks only a lease waits for an unanswered {@code LEASE} instead of being sent, unless the
+ * row changed so recently that it may have changed again.
+ *
  * <p>A node keeps one ring of 65,536 hashes (fewer with {@code stream_buffer_mb} below 64), and a
  * position per connection. A catch-up or a restart ends all renewals. Architecture has the rules
  * that keep a lease.

@@ -22,6 +22,7 @@ class NearCacheTest {
   private final List<byte[]> refreshedKeys = new ArrayList<>();
   private long nowMillis;
   private long purgeBound;
+  private long coveredClock;
 
   @Test
   void rowIsRenewedUntilItIsListedAndThenKeepsItsLastLease() {
@@ -36,6 +37,19 @@ class NearCacheTest {
     nowMillis += LEASE_MILLIS - 5;
     assertThat(findRow()).isNull();
     assertThat(cache.getLapsedLeaseCount()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyARowThatIsOldForItsLapseAwaitsTheNextLease() {
+    coveredClock = 1000 * MILLISECOND;
+    fillRow(KEY, new byte[1], 8);
+
+    assertThat(cache.findLapsedRenewal(KEY, tracker, 0, 30 * MILLISECOND)).isNotNull();
+    assertThat(cache.findLapsedRenewal(KEY, tracker, 0, 100 * MILLISECOND)).isNull();
+    assertThat(cache.findLapsedRenewal(KEY, tracker, coveredClock + 1, 30 * MILLISECOND)).isNull();
+    nowMillis += 5;
+    receiveGrant(LeaseGrant.hashKey(KEY));
+    assertThat(cache.findLapsedRenewal(KEY, tracker, 0, 30 * MILLISECOND)).isNull();
   }
 
   @Test
@@ -148,7 +162,7 @@ class NearCacheTest {
     if (channel.startRequestIfDue(nowMillis * MILLISECOND, nowMillis)) {
       channel.receiveGrant(
           new LeaseGrant(
-              true, LEASE_MILLIS * MILLISECOND, 0, changedHashes, new long[0], purgeBound));
+              true, LEASE_MILLIS * MILLISECOND, coveredClock, changedHashes, new long[0], purgeBound));
     }
   }
 
