@@ -80,7 +80,8 @@ class StageSamplerTest {
   }
 
   private StageSampler createSampler() {
-    var sampler = new StageSampler(new StageOptions(1, directory.resolve("slow.csv")), List.of("a"));
+    var sampler =
+        new StageSampler(new StageOptions(1, directory.resolve("slow.csv")), List.of("a"));
     sampler.setTimeline(new Timeline(0));
     return sampler;
   }

@@ -9,11 +9,14 @@ public final class LeaseChannel {
   /** The node publishes a new lease about this often. */
   private static final long REQUEST_INTERVAL_NANOS = 2_000_000;
 
-  /** With this many unanswered requests, the interval is just short enough to cover every call. */
-  private static final int MAX_FREQUENT_COUNT = 8;
+  private static final int MAX_UNANSWERED_COUNT = 8;
 
-  private static final long SLOW_REQUEST_INTERVAL_NANOS = 5_000_000;
-  private static final int MAX_UNANSWERED_COUNT = 32;
+  /**
+   * Beyond that, requests serve only the reads that wait for them. This still covers every call.
+   */
+  private static final long AWAITED_REQUEST_INTERVAL_NANOS = 5_000_000;
+
+  private static final int MAX_AWAITED_COUNT = 200;
 
   private final NearCache cache;
   private final ArrayDeque<LeaseRequest> unansweredRequests = new ArrayDeque<>();
@@ -26,12 +29,19 @@ public final class LeaseChannel {
 
   /** Returns whether the caller must send a {@code LEASE} now, ahead of its next reads. */
   public boolean startRequestIfDue(long nowNanos, long wallMillis) {
-    long intervalNanos =
-        unansweredRequests.size() < MAX_FREQUENT_COUNT
-            ? REQUEST_INTERVAL_NANOS
-            : SLOW_REQUEST_INTERVAL_NANOS;
+    return tryStartRequest(REQUEST_INTERVAL_NANOS, MAX_UNANSWERED_COUNT, nowNanos, wallMillis);
+  }
+
+  /** As {@link #startRequestIfDue}, for reads that would wait for the grant. */
+  public boolean startAwaitedRequestIfDue(long nowNanos, long wallMillis) {
+    return startRequestIfDue(nowNanos, wallMillis)
+        || tryStartRequest(AWAITED_REQUEST_INTERVAL_NANOS, MAX_AWAITED_COUNT, nowNanos, wallMillis);
+  }
+
+  private boolean tryStartRequest(
+      long intervalNanos, int maxCount, long nowNanos, long wallMillis) {
     if ((latestRequest != null && nowNanos - latestRequest.sentNanos < intervalNanos)
-        || unansweredRequests.size() == MAX_UNANSWERED_COUNT) {
+        || unansweredRequests.size() >= maxCount) {
       return false;
     }
     latestRequest = new LeaseRequest(nowNanos, wallMillis);

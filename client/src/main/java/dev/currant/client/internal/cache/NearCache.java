@@ -14,7 +14,7 @@ public final class NearCache {
   private static final int MIN_AGE_TO_LAPSE_RATIO = 16;
 
   /** A longer lapse means that the row's connection is not in use. */
-  private static final long MAX_LAPSE_NANOS = 250_000_000;
+  private static final long MAX_LAPSE_NANOS = 1_000_000_000;
 
   /** A grant lists the changes up to this long after the call that it covers. */
   private static final long GRANT_DELAY_NANOS = 2_000_000;
@@ -96,6 +96,10 @@ public final class NearCache {
             && !row.mayHaveExpired(nowNanos)
         ? row
         : null;
+  }
+
+  public boolean hasRow(byte[] key) {
+    return rows.peekRow(LeaseGrant.hashKey(key)) != null;
   }
 
   public void evictRow(byte[] key) {

@@ -43,6 +43,7 @@ public final class RequestSender {
   private final @Nullable LeaseChannel leases;
   private final @Nullable LeaseWaitQueue leaseWaitQueue;
   private boolean hasNewReads;
+  private boolean hasNewLapsedReads;
   private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
   private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
   private int purgeSize = MIN_PURGE_SIZE;
@@ -83,6 +84,7 @@ public final class RequestSender {
     request.attemptMask |= attemptBit;
     queuedRequests.add(request);
     hasNewReads |= request.checksVersions();
+    hasNewLapsedReads |= request.awaitedRenewal != null;
   }
 
   /** Queues an encoded AUTH or probe, ahead of all requests. */
@@ -187,10 +189,14 @@ public final class RequestSender {
     }
     // A lone read on an idle connection is sent: its lease may have lapsed long ago.
     boolean hasEarlierLease = leases != null && leases.hasUnansweredRequest();
-    if (leases != null && hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis)) {
+    if (leases != null
+        && (hasNewLapsedReads
+            ? leases.startAwaitedRequestIfDue(nowNanos, wallMillis)
+            : hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis))) {
       encoder.encodeLeaseRequest();
     }
     hasNewReads = false;
+    hasNewLapsedReads = false;
     int entryCount = 0;
     while (encoder.writer.getSize() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();

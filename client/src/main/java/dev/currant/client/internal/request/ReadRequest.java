@@ -9,7 +9,7 @@ import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,10 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   private final boolean isCacheMiss;
 
   /** Set while other misses may wait for this read; see {@code SharedMisses}. */
-  public @Nullable ByteBuffer sharedKey;
+  public @Nullable List<ReadRequest> waitingReads;
+
+  /** When {@link #waitingReads} was set. */
+  public long sharedNanos;
 
   public ReadRequest(
       Owner owner, SessionTokens session, RequestOptions options, byte[] key, boolean isCacheMiss) {

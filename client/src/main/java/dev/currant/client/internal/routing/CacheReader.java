@@ -96,6 +96,11 @@ public final class CacheReader {
         });
   }
 
+  /** Returns whether the cache has a row of {@code key}, even one that is not current. */
+  boolean hasRow(byte[] key) {
+    return cache.hasRow(key);
+  }
+
   public void countMiss() {
     cache.countMiss();
   }

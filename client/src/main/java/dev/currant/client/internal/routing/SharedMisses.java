@@ -1,7 +1,6 @@
 package dev.currant.client.internal.routing;
 
 import dev.currant.client.CurrantException;
-import dev.currant.client.ReadResult;
 import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
@@ -28,15 +27,19 @@ final class SharedMisses {
   /** Bounds what a slow request adds to the reads that wait for it. */
   private static final long MAX_WAIT_NANOS = 2 * Times.NANOS_PER_MILLI;
 
-  /** On a slower network the wait would time out, and the read would have missed a send. */
+  /** On a slower network that wait would time out, and the read would have missed a send. */
   private static final long MAX_ROUND_TRIP_NANOS = MAX_WAIT_NANOS / 4;
 
-  private record Group(long waitEndNanos, List<ReadRequest> waitingReads) {}
+  /** On a slower network, the lease of a request's row covers the calls up to this much later. */
+  private static final long MAX_CALL_LAG_NANOS = 4 * Times.NANOS_PER_MILLI;
+
+  /** There, a read waits for at most this fraction of the time to its deadline. */
+  private static final int DEADLINE_TO_WAIT_RATIO = 4;
 
   private final Listener listener;
   private final EventLoop loop;
   private final CacheReader cache;
-  private final Map<ByteBuffer, Group> groupsByKey = new HashMap<>();
+  private final Map<ByteBuffer, ReadRequest> leadersByKey = new HashMap<>();
 
   SharedMisses(Listener listener, EventLoop loop, CacheReader cache) {
     this.listener = listener;
@@ -44,39 +47,49 @@ final class SharedMisses {
     this.cache = cache;
   }
 
-  /** Returns whether {@code read} waits for an earlier request, or else for its own timer. */
+  /**
+   * Returns whether {@code read} waits for an earlier request, or else for its own timer. On a slow
+   * network a vain wait costs a round trip, so only a key that the cache has admitted is shared.
+   */
   boolean tryShareRequest(ReadRequest read, long roundTripNanos, long nowNanos) {
-    if (roundTripNanos > MAX_ROUND_TRIP_NANOS) {
+    boolean isSlow = roundTripNanos > MAX_ROUND_TRIP_NANOS;
+    if (read.awaitedRenewal != null || (isSlow && !cache.hasRow(read.key))) {
       cache.countMiss();
       return false;
     }
     ByteBuffer key = ByteBuffer.wrap(read.key);
-    Group group = groupsByKey.get(key);
-    if (group != null && nowNanos < group.waitEndNanos()) {
-      read.awaitedRenewal = null;
-      group.waitingReads().add(read);
-      loop.timers.advanceTimer(read, Math.min(read.deadlineNanos, group.waitEndNanos()));
-      return true;
+    ReadRequest leader = leadersByKey.get(key);
+    if (leader != null && leader.waitingReads != null) {
+      long waitEndNanos = leader.sharedNanos + MAX_WAIT_NANOS;
+      if (isSlow
+          ? read.getStartNanos() < leader.sharedNanos + MAX_CALL_LAG_NANOS
+          : nowNanos < waitEndNanos) {
+        leader.waitingReads.add(read);
+        loop.timers.advanceTimer(
+            read,
+            isSlow
+                ? nowNanos + (read.deadlineNanos - nowNanos) / DEADLINE_TO_WAIT_RATIO
+                : Math.min(read.deadlineNanos, waitEndNanos));
+        return true;
+      }
     }
-    if (group == null) {
-      read.sharedKey = key;
-      groupsByKey.put(key, new Group(nowNanos + MAX_WAIT_NANOS, new ArrayList<>()));
-    }
+    read.waitingReads = new ArrayList<>();
+    read.sharedNanos = nowNanos;
+    leadersByKey.put(key, read);
     cache.countMiss();
     return false;
   }
 
   /** Answers or sends the reads that have waited for {@code finishedRead}. */
   void releaseWaitingReads(ReadRequest finishedRead) {
-    Group group =
-        finishedRead.sharedKey == null ? null : groupsByKey.remove(finishedRead.sharedKey);
-    if (group == null) {
+    List<ReadRequest> waitingReads = finishedRead.waitingReads;
+    if (waitingReads == null) {
       return;
     }
-    for (ReadRequest read : group.waitingReads()) {
-      ReadResult hit = read.finished ? null : cache.findResult(read.key, read.session);
-      if (hit != null) {
-        read.result = hit;
+    finishedRead.waitingReads = null;
+    leadersByKey.remove(ByteBuffer.wrap(finishedRead.key), finishedRead);
+    for (ReadRequest read : waitingReads) {
+      if (!read.finished && cache.retryRead(read, /* isCounted= */ false)) {
         listener.finishRequest(read, null);
         continue;
       }

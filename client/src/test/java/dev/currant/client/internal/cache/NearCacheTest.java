@@ -162,7 +162,12 @@ class NearCacheTest {
     if (channel.startRequestIfDue(nowMillis * MILLISECOND, nowMillis)) {
       channel.receiveGrant(
           new LeaseGrant(
-              true, LEASE_MILLIS * MILLISECOND, coveredClock, changedHashes, new long[0], purgeBound));
+              true,
+              LEASE_MILLIS * MILLISECOND,
+              coveredClock,
+              changedHashes,
+              new long[0],
+              purgeBound));
     }
   }
 
