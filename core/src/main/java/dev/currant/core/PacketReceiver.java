@@ -147,6 +147,7 @@ final class PacketReceiver {
 
   /** Applies the segments that have arrived in order, unless the disk is too far behind. */
   void applySegments(long nowNanos) {
+    parts.stallMargin.recordDelay(nowNanos);
     for (Peer peer : parts.peers.getAllPeers()) {
       IncomingStream stream = peer.getIncoming();
       boolean applied = true;

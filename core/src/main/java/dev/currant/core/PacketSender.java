@@ -186,6 +186,10 @@ final class PacketSender {
       new DeadlineClockReport(wallNanos - local.deadlineClock.getUnixNanos(nowNanos))
           .writeTo(peer.writer);
     }
+    long marginNanos =
+        Math.max(
+            HoldMargin.computeMarginNanos(local.config, load),
+            local.config.holdMarginNanos() + computeReaderMarginNanos(nowNanos));
     peer.receipts
         .createStatus(
             heartbeats.getLocalMode(),
@@ -194,9 +198,8 @@ final class PacketSender {
                 || local.environment.rowStore().needsBulkPause()
                 || parts.catchUp.getDonorIndex() >= 0,
             parts.commit.getRestartClock(),
-            Math.max(
-                HoldMargin.computeMarginNanos(local.config, load),
-                local.config.holdMarginNanos() + computeReaderMarginNanos(nowNanos)),
+            marginNanos,
+            parts.stallMargin.computeExtraNanos(marginNanos - report.excessMarginNanos(), nowNanos),
             parts.replicator.getAckDelayNanos(),
             parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);

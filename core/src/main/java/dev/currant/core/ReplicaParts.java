@@ -12,6 +12,7 @@ import dev.currant.core.gate.ReadCoordinator;
 import dev.currant.core.gate.ReaderFactory;
 import dev.currant.core.handoff.SlotMover;
 import dev.currant.core.hold.HeldKeys;
+import dev.currant.core.hold.StallMargin;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.peer.LocalReplica;
@@ -49,6 +50,7 @@ final class ReplicaParts {
   final PauseRecovery pauseRecovery;
   final GroupCommit commit;
   final VoteHold hold;
+  final StallMargin stallMargin;
   final Replicator replicator;
   final OverdueRelay overdueRelay;
   final StagedBatches stagedBatches;
@@ -86,6 +88,7 @@ final class ReplicaParts {
     pauseRecovery = new PauseRecovery(local, peers, gate);
     commit = new GroupCommit(local, peers, promiser);
     hold = new VoteHold(local, peers);
+    stallMargin = new StallMargin(local, peers);
     VotePublisher publisher = new VotePublisher(local, peers, table, commit, hold, heldKeys);
     replicator =
         new Replicator(local, peers, table, commit, publisher, estimator, gate::getHorizonNanos);

@@ -89,6 +89,7 @@ public final class PacketReceipts {
       boolean pausesBulk,
       long restartClock,
       long holdMarginNanos,
+      long stallMarginNanos,
       long ackDelayNanos,
       long readReplicaDelayNanos) {
     return new PeerStatus(
@@ -105,11 +106,12 @@ public final class PacketReceipts {
         reserveStamps(restartClock),
         highestPacketNumber,
         receivedPacketCount,
-        promises.getWatermarkAgeNanos() + holdMarginNanos,
+        promises.getWatermarkAgeNanos() + holdMarginNanos + stallMarginNanos,
         ackDelayNanos,
         local.config.isReadReplica()
             ? promises.getWatermarkAgeNanos()
                 + Math.min(local.config.holdMarginNanos(), MAX_READ_REPLICA_MARGIN_NANOS)
+                + stallMarginNanos
             : readReplicaDelayNanos);
   }
 

@@ -54,6 +54,20 @@ public final class PeerPromises {
     return watermarkAge.getQuantile();
   }
 
+  /**
+   * Returns by how much the watermark in use is older than usual at its replacement, or the distant
+   * future without one.
+   */
+  public long getWatermarkDelayNanos(long nowNanos) {
+    Watermark watermark = getConvertibleWatermark();
+    return watermark == null || !canConvertPromises(nowNanos)
+        ? Times.DISTANT_FUTURE
+        : nowNanos
+            - convertToEarliest(watermark.sendNanos(), nowNanos)
+            - watermark.extensionNanos()
+            - getWatermarkAgeNanos();
+  }
+
   /** Stops converting the promises that can hide a stop of the local clock before the time. */
   public void setRequiredEchoNanos(long requiredEchoNanos) {
     this.requiredEchoNanos = requiredEchoNanos;
@@ -85,13 +99,14 @@ public final class PeerPromises {
   }
 
   /** A stalled stream's watermark may be from before a stop of either clock. */
-  private @Nullable Watermark getConvertibleWatermark() {
+  public boolean isConvertible(Watermark watermark) {
+    return watermark.sendNanos() >= clock.getValidSincePeerNanos()
+        && watermark.echoNanos() >= requiredEchoNanos;
+  }
+
+  public @Nullable Watermark getConvertibleWatermark() {
     Watermark watermark = trustedWatermark.get();
-    return watermark != null
-            && watermark.sendNanos() >= clock.getValidSincePeerNanos()
-            && watermark.echoNanos() >= requiredEchoNanos
-        ? watermark
-        : null;
+    return watermark != null && isConvertible(watermark) ? watermark : null;
   }
 
   /** Returns the local time until which this peer's stream is complete, or the distant past. */

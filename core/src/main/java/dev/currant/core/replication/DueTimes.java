@@ -13,6 +13,7 @@ import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,10 +24,17 @@ import org.jspecify.annotations.Nullable;
 /** Converts due times between the records and {@link DueTime}. Owned by the replica thread. */
 final class DueTimes {
   /** Exceeds the usual time from a vote to its due time. */
-  private static final long LATE_RECORD_MEMORY_NANOS = Times.SECOND / 2;
+  private static final long WIDE_BOUND_MEMORY_NANOS = Times.SECOND / 2;
 
   private record LateRecord(
       DueTime dueTime, Peer peer, EntryRecord record, boolean counted, long arrivalNanos) {}
+
+  /** {@code watermark} preceded the record. */
+  private record EarlyBound(
+      DueTime dueTime, Peer peer, long peerNanos, Watermark watermark, long arrivalNanos) {}
+
+  /** By voter: the lower bounds for {@link #narrowEarlyBounds}. */
+  private final List<ArrayDeque<EarlyBound>> earlyBounds;
 
   /** By voter: the records for {@link #narrowLateBounds}. */
   private final List<ArrayDeque<LateRecord>> lateRecords;
@@ -42,6 +50,8 @@ final class DueTimes {
     this.policy = new DueTimePolicy(local, peers);
     this.lateRecords =
         Stream.generate(ArrayDeque<LateRecord>::new).limit(local.config.replicaCount()).toList();
+    this.earlyBounds =
+        Stream.generate(ArrayDeque<EarlyBound>::new).limit(local.config.replicaCount()).toList();
     this.clock = local.recentVersions.clock;
   }
 
@@ -112,29 +122,63 @@ final class DueTimes {
               : DISTANT_FUTURE);
     }
     dueTime.countVotes(peers.getCountableVoterMask());
-    if (record.dueBounds() != null
-        && peer.receipts.isNewestPacketLate(nowNanos)
-        && local.recentVersions.hasTokenlessReads(nowNanos)) {
+    if (local.recentVersions.hasTokenlessReads(nowNanos)) {
+      rememberWideBounds(dueTime, peer, record, counted, nowNanos);
+    }
+  }
+
+  private void rememberWideBounds(
+      DueTime dueTime, Peer peer, EntryRecord record, boolean counted, long nowNanos) {
+    DueBounds bounds = record.dueBounds();
+    if (bounds == null) {
+      return;
+    }
+    if (peer.receipts.isNewestPacketLate(nowNanos)) {
       lateRecords
           .get(peer.index)
           .add(new LateRecord(dueTime, peer, record.dropPayload(), counted, nowNanos));
     }
+    Watermark watermark = peer.promises.getConvertibleWatermark();
+    if (watermark != null && bounds.hasDueTime() && peer.clock.getReportFallNanos(nowNanos) > 0) {
+      earlyBounds
+          .get(peer.index)
+          .add(new EarlyBound(dueTime, peer, bounds.earliestNanos(), watermark, nowNanos));
+    }
   }
 
   /**
-   * A late packet may follow a stop of its sender's clock, so its upper bounds are as much too
-   * late. The next timely packet excludes that stop, and this converts them again.
+   * A stall of either end of a link looks like a stop of a clock, until later packets exclude it.
    */
-  void narrowLateBounds(long nowNanos) {
+  void narrowWideBounds(long nowNanos) {
     for (Peer peer : peers) {
-      ArrayDeque<LateRecord> records = lateRecords.get(peer.index);
-      boolean isTimely = !records.isEmpty() && !peer.receipts.isNewestPacketLate(nowNanos);
-      while (!records.isEmpty()
-          && (isTimely || records.element().arrivalNanos < nowNanos - LATE_RECORD_MEMORY_NANOS)) {
-        LateRecord late = records.remove();
-        if (isTimely && late.peer.equals(peer)) {
-          narrowLatestBounds(late, nowNanos);
-        }
+      narrowLateBounds(peer, nowNanos);
+      narrowEarlyBounds(peer, nowNanos);
+    }
+  }
+
+  /** Converts the upper bounds from late packets again, once a packet is timely. */
+  private void narrowLateBounds(Peer peer, long nowNanos) {
+    ArrayDeque<LateRecord> records = lateRecords.get(peer.index);
+    boolean isTimely = !records.isEmpty() && !peer.receipts.isNewestPacketLate(nowNanos);
+    while (!records.isEmpty()
+        && (isTimely || records.element().arrivalNanos < nowNanos - WIDE_BOUND_MEMORY_NANOS)) {
+      LateRecord late = records.remove();
+      if (isTimely && late.peer.equals(peer)) {
+        narrowLatestBounds(late, nowNanos);
+      }
+    }
+  }
+
+  /** Converts the lower bounds that came with a fallen report again, once it has recovered. */
+  private void narrowEarlyBounds(Peer peer, long nowNanos) {
+    ArrayDeque<EarlyBound> bounds = earlyBounds.get(peer.index);
+    boolean hasRecovered = !bounds.isEmpty() && peer.clock.getReportFallNanos(nowNanos) == 0;
+    while (!bounds.isEmpty()
+        && (hasRecovered || bounds.element().arrivalNanos < nowNanos - WIDE_BOUND_MEMORY_NANOS)) {
+      EarlyBound early = bounds.remove();
+      if (hasRecovered && early.peer.equals(peer) && peer.promises.isConvertible(early.watermark)) {
+        early.dueTime.narrowBounds(
+            convertToEarliest(peer, early.peerNanos, nowNanos), DISTANT_FUTURE);
       }
     }
   }

@@ -280,7 +280,7 @@ public final class Replicator {
     publisher.closeAbandonedStreams(nowNanos);
     publisher.openMissingStreams(nowNanos);
     recountVotesIfNeeded();
-    publisher.dueTimes.narrowLateBounds(nowNanos);
+    publisher.dueTimes.narrowWideBounds(nowNanos);
     commit.submitBatchIfDue(voterRules, this::onFlushed, nowNanos);
     table.removeExpiredEntries(nowNanos);
     while (!capacityWaiters.isEmpty() && !commit.isBacklogged()) {
