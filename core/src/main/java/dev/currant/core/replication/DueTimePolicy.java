@@ -13,6 +13,7 @@ import dev.currant.core.spi.FeatureLevel;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.VoteDeferral;
+import java.util.Arrays;
 
 /**
  * Chooses the due times of this replica's writes. Any choice is safe. A read waits if it must
@@ -39,11 +40,17 @@ final class DueTimePolicy {
 
   private final LocalReplica local;
   private final PeerSet peers;
+
+  /** By voter. A watermark that is not convertible for a moment does not lower it. */
+  private final long[] latestSafeUntilNanos;
+
   private long lastPauseNanos = DISTANT_PAST;
 
   DueTimePolicy(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
+    this.latestSafeUntilNanos = new long[local.config.replicaCount()];
+    Arrays.fill(latestSafeUntilNanos, DISTANT_PAST);
   }
 
   /** Writers wait longer than their votes need only while some member has reads without a token. */
@@ -54,44 +61,62 @@ final class DueTimePolicy {
       hasReaders |= peer.hasTokenlessReads() && peer.isReachable(nowNanos);
       isBusy |= peer.getExcessMarginNanos() > 0 && peer.isReachable(nowNanos);
     }
-    int pausedMask = 0;
     int absentMask = 0;
     boolean hasLateWatermark = false;
     for (Peer peer : peers) {
       long safeUntilNanos = peer.promises.getBaseSafeUntilNanos(nowNanos);
+      latestSafeUntilNanos[peer.index] = Math.max(latestSafeUntilNanos[peer.index], safeUntilNanos);
       if (hasReaders ? !peer.isReachableVoter(nowNanos) : peer.isSuspectedVoter(nowNanos)) {
         absentMask |= 1 << peer.index;
       }
       hasLateWatermark |= safeUntilNanos < nowNanos;
       if (hasReaders && safeUntilNanos < nowNanos - MIN_PAUSE_NANOS) {
-        pausedMask |= 1 << peer.index;
         lastPauseNanos = nowNanos;
       }
     }
     boolean expectsPause = hasReaders && lastPauseNanos > nowNanos - PAUSE_MEMORY_NANOS;
-    // After a pause of this replica, every peer seems to have paused.
-    boolean hasQuorum =
-        local.config.replicaCount() - Integer.bitCount(pausedMask) >= local.config.writeQuorum();
-    int deferredMask = hasQuorum ? pausedMask : 0;
+    VoteDeferral deferral = hasReaders ? chooseDeferral(nowNanos) : VoteDeferral.NONE;
     boolean isDegraded = hasLateWatermark || expectsPause || payload instanceof EntryBatch;
     long marginNanos =
         local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
-    long leadNanos = predictLeadNanos(deferredMask | absentMask, expectsPause, marginNanos);
+    long leadNanos = predictLeadNanos(deferral.voterMask() | absentMask, expectsPause, marginNanos);
     long dueNanos = Math.max(maturityNanos, nowNanos + leadNanos);
     if (hasReaders && !isBusy) {
       dueNanos = alignDueTime(dueNanos);
     }
-    dueTime.setDeferral(createDeferral(deferredMask, dueNanos - nowNanos));
+    dueTime.setDeferral(limitDeferral(deferral, dueNanos - nowNanos));
     dueTime.narrowBounds(dueNanos, dueNanos);
   }
 
+  /**
+   * Defers the voters that have been silent for longer than the W-1 others, by that difference. If
+   * one returns and another stalls, reads wait for the deferral, and short stalls end soon.
+   */
+  private VoteDeferral chooseDeferral(long nowNanos) {
+    long quorumNanos =
+        peers.getRankedValue(
+            peer -> Math.min(nowNanos, latestSafeUntilNanos[peer.index]),
+            local.config.getWriteQuorumPeerCount());
+    int voterMask = 0;
+    long delayNanos = MAX_DEFERRAL_NANOS;
+    for (Peer peer : peers) {
+      long silenceNanos = quorumNanos - latestSafeUntilNanos[peer.index];
+      if (silenceNanos > MIN_PAUSE_NANOS) {
+        voterMask |= 1 << peer.index;
+        delayNanos = Math.min(delayNanos, silenceNanos);
+      }
+    }
+    return new VoteDeferral(voterMask, (int) (delayNanos / MILLISECOND));
+  }
+
   /** Copies without the due time wait one hold, which must cover the lead and the deferral. */
-  private VoteDeferral createDeferral(int voterMask, long leadNanos) {
-    long delayNanos = Math.min(MAX_DEFERRAL_NANOS, local.config.maxHoldNanos() - leadNanos);
-    return voterMask != 0
-            && delayNanos >= MILLISECOND
+  private VoteDeferral limitDeferral(VoteDeferral deferral, long leadNanos) {
+    long maxDelayMillis = (local.config.maxHoldNanos() - leadNanos) / MILLISECOND;
+    return deferral.voterMask() != 0
+            && maxDelayMillis > 0
             && local.environment.featureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
-        ? new VoteDeferral(voterMask, (int) (delayNanos / MILLISECOND))
+        ? new VoteDeferral(
+            deferral.voterMask(), (int) Math.min(deferral.delayMillis(), maxDelayMillis))
         : VoteDeferral.NONE;
   }
 
