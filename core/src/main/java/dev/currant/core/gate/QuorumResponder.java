@@ -48,7 +48,10 @@ public final class QuorumResponder {
     }
     table.reservations.reserveKey(key, request.reservedStamp());
     // Pending entries are read first: one that becomes visible meanwhile is then in the row.
-    InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
+    InFlightEntry highest =
+        request.reservedStamp() == 0
+            ? table.findHighestReleasedPending(key)
+            : table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =
         highest == null ? null : highest.describePending(key, local.config.replicaIndex());
     int slotEpoch = local.slots.getCommittedEpoch(slot);

@@ -12,7 +12,7 @@ import dev.currant.core.time.WindowedMaximum;
  */
 public final class StallMargin {
   /** A delay is remembered for one to two of these. */
-  private static final long PERIOD_NANOS = 5 * Times.SECOND;
+  private static final long PERIOD_NANOS = 15 * Times.SECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;

@@ -106,6 +106,20 @@ public final class EntryTable {
     return highest == null ? null : highest.findRow(key);
   }
 
+  /**
+   * Returns the highest pending entry of {@code key}, or null. It leaves out the writes that no
+   * peer has, and whose clients still wait: sending one before its vote would cost it its due time.
+   */
+  public @Nullable InFlightEntry findHighestReleasedPending(byte[] key) {
+    return PendingByKey.selectHigher(
+        key,
+        ownByKey.findHighest(
+            key,
+            Long.MAX_VALUE,
+            own -> !own.isUnflushedOwnWrite() || own.sentBeforeVote || own.write == null),
+        gatingByKey.findHighest(key, Long.MAX_VALUE, _ -> true));
+  }
+
   public @Nullable InFlightEntry findEntry(long version) {
     return entriesByVersion.findEntry(version);
   }
