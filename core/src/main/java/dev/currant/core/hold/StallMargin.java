@@ -18,6 +18,9 @@ public final class StallMargin {
   private final PeerSet peers;
   private final WindowedMaximum delays = new WindowedMaximum(PERIOD_NANOS);
 
+  /** The longest delay since the watermarks were last on time. */
+  private long peakDelayNanos;
+
   public StallMargin(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
@@ -28,9 +31,13 @@ public final class StallMargin {
     if (local.config.usesDueTimes() && local.recentVersions.hasTokenlessReads(nowNanos)) {
       long delayNanos =
           -peers.getQuorumValue(peer -> -peer.promises.getWatermarkDelayNanos(nowNanos), 0);
-      // No hold covers an outage.
-      if (delayNanos <= local.config.maxHoldNanos()) {
-        delays.addSample(delayNanos, nowNanos);
+      peakDelayNanos = Math.max(peakDelayNanos, delayNanos);
+      if (delayNanos <= 0) {
+        // Writes would pay for a much longer stall, and most of its reads would still wait.
+        if (peakDelayNanos <= 2 * local.config.busyHoldMarginNanos()) {
+          delays.addSample(peakDelayNanos, nowNanos);
+        }
+        peakDelayNanos = 0;
       }
     }
   }

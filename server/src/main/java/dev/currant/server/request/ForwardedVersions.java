@@ -8,8 +8,11 @@ import dev.currant.protocol.routing.VersionTable;
  * connections. Owned by that thread.
  */
 public final class ForwardedVersions {
-  /** A version is kept for at least this long. */
-  public static final long RETENTION_NANOS = 500_000_000;
+  /**
+   * A version is kept for at least this long. An aged token is at least a quarter as old, and its
+   * read waits for each write that it covers, so that quarter must outlast a write beside stalls.
+   */
+  public static final long RETENTION_NANOS = 1_000_000_000;
 
   private final long hashSeed;
   private VersionTable newerVersions = new VersionTable(0);
