@@ -123,8 +123,9 @@ final class KeyHistory {
       }
       candidate = candidate.previous;
     }
+    // A voter that has caught up can relay the base's entry again, with wide bounds.
     RecentVersion settled = base;
-    return settled != null && (best == null || settled.version > best.version) ? settled : best;
+    return settled != null && (best == null || settled.version >= best.version) ? settled : best;
   }
 
   /** Returns the lowest version from {@code minVersion} to {@code maxVersion}, or null. */
