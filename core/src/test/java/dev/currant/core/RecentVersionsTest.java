@@ -69,6 +69,17 @@ class RecentVersionsTest {
   }
 
   @Test
+  void repetitionOfTheSettledVersionDelaysNoRead() {
+    installRow(createRow(1, KEY), 80);
+    DueTime wideDueTime = new DueTime(versions.clock, Versions.FIRST_LIVE_VERSION, 3, 2);
+    wideDueTime.narrowBounds(0, NOW + HOLD_NANOS);
+    versions.recordInstallation(createRow(0, KEY), wideDueTime, NOW);
+
+    assertThat(selectVersionAt(1)).isZero();
+    assertThat(selector.computeSettleNanos()).isLessThan(NOW);
+  }
+
+  @Test
   void lowerVersionThatArrivesLaterIsSelectedUntilTheHigherIsDue() {
     installRow(createRow(2, KEY), 80);
     installRow(createRow(1, KEY), 40);

@@ -115,7 +115,7 @@ public enum Setting {
   BUSY_HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
-      "A busy node adds up to this much to `hold_margin_ms`, so that its reads need not wait after a stall. Writes then take about 20 ms longer. The addition grows from none at 150,000 reads/s to all at 450,000, where a small write in the shard counts as nine reads. Reads without `SESSION` gain from only its first 14 ms."),
+      "A busy node adds up to this much to `hold_margin_ms`, so that its reads need not wait after a stall. Writes then take about 20 ms longer. The addition grows from none at 150,000 reads/s to all at 450,000, where a small write in the shard counts as nine reads. Reads without `SESSION` gain from only its first 14 ms. A node with such reads also adds up to this much for 15 to 30 s after a stall has delayed them, and every write of the shard then takes that much longer."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
