@@ -16,3 +16,6 @@ One shard was within 1.0 to 1.5 times the bare network, so it does not show the 
 2. Why did writes and reads fail outside any fault?
 
 The cluster has 24 nodes of eight cores, 48 clients of four and a hub. No machine is exchanged for its speed.
+
+## Questions for a second cluster of one shard
+At full size, a shard stayed overloaded for 26 s after a stall of 1 s. Which of three changes ends that, and what does each gain by itself? One machine lacks the tunnel's cost, which takes the nodes' spare CPU time. The cluster is the first one's size.
