@@ -39,6 +39,15 @@ public final class QuorumReads {
   /** Retries included. Each request also takes time on the replica thread of every peer. */
   private static final double MAX_REQUESTS_PER_SECOND = 15_000;
 
+  /**
+   * While too many peers' packets are delayed. The streams yield to a queue, so requests that did
+   * not would replace them. See journal/bug-1900-stall-collapses-a-shard.md.
+   */
+  private static final double MAX_DELAYED_REQUESTS_PER_SECOND = 500;
+
+  /** With this many keys unsent, further reads wait for the streams on their own threads. */
+  private static final int MAX_UNSENT_READS = 256;
+
   /** What replies may add to the backlog of a disk that has stopped the streams. */
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
@@ -76,6 +85,7 @@ public final class QuorumReads {
   private final Map<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
   private final TokenBucket requestBudget = new TokenBucket(0.02);
+  private volatile boolean isSaturated;
   private long backlogBytes;
   private long lastId;
   private long lastSendNanos = Times.DISTANT_PAST;
@@ -95,8 +105,14 @@ public final class QuorumReads {
     read.listeners.add(new Listener(reader, onAnswer));
   }
 
+  /** Returns whether a further quorum read would only queue. Thread-safe. */
+  boolean isSaturated() {
+    return isSaturated;
+  }
+
   /** Sends the unsent reads if that is due, and returns when to call again. */
   public long sendDueRequests(long nowNanos) {
+    isSaturated = unsentByKey.size() >= MAX_UNSENT_READS;
     if (unsentByKey.isEmpty()) {
       return Times.DISTANT_FUTURE;
     }
@@ -200,14 +216,25 @@ public final class QuorumReads {
   }
 
   private boolean trySpendRequest(long nowNanos) {
-    requestBudget.refillTokens(MAX_REQUESTS_PER_SECOND, nowNanos);
+    requestBudget.refillTokens(
+        hasTimelyQuorum(nowNanos) ? MAX_REQUESTS_PER_SECOND : MAX_DELAYED_REQUESTS_PER_SECOND,
+        nowNanos);
     return requestBudget.tryTakeTokens(1);
+  }
+
+  private boolean hasTimelyQuorum(long nowNanos) {
+    return peers.countPeers(
+            peer -> peer.isReachableVoter(nowNanos) && !peer.pacer.isDelayed(nowNanos))
+        >= local.config.getRequiredPeerCount();
   }
 
   private void sendRequests(QuorumRead read) {
     long nowNanos = local.getNowNanos();
+    boolean skipsDelayedPeers = hasTimelyQuorum(nowNanos);
     for (Peer peer : peers) {
-      if ((read.answeredPeerMask & (1 << peer.index)) == 0 && peer.isReachableVoter(nowNanos)) {
+      if ((read.answeredPeerMask & (1 << peer.index)) == 0
+          && peer.isReachableVoter(nowNanos)
+          && !(skipsDelayedPeers && peer.pacer.isDelayed(nowNanos))) {
         peer.writer
             .beginSection(
                 Section.QUORUM_REQUEST, 3 * Long.BYTES + 2 * Integer.BYTES + read.key.length)

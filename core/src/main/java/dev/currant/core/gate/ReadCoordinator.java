@@ -110,6 +110,10 @@ public final class ReadCoordinator {
         });
   }
 
+  boolean acceptsQuorumReads() {
+    return !quorumReads.isSaturated();
+  }
+
   void submitQuorumRead(WaitingRead read, byte[] key) {
     inbox.submitRequest(
         () -> quorumReads.joinQuorumRead(read, key, peerMask -> rescoreRead(read, peerMask)));

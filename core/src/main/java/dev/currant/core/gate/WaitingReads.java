@@ -145,7 +145,9 @@ final class WaitingReads {
         read.overdueNanos = read.arrivalNanos + echoDelayNanos;
       }
     }
-    if (nowNanos >= read.overdueNanos && read.key != null) {
+    if (nowNanos >= read.overdueNanos
+        && read.key != null
+        && (mustAskPeers(read) || coordinator.acceptsQuorumReads())) {
       read.overdueNanos = DISTANT_FUTURE;
       coordinator.submitQuorumRead(read, read.key);
     }

@@ -161,6 +161,11 @@ public final class Pacer {
     return nowNanos - echoNanos - baseDelayNanos;
   }
 
+  /** Returns whether every echo has been late for half as long as it takes to lower the rate. */
+  public boolean isDelayed(long nowNanos) {
+    return nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS / 2;
+  }
+
   /** Returns whether loss or a queue has lowered the rate below its initial value. */
   public boolean isCongested() {
     return bytesPerSecond < INITIAL_BYTES_PER_SECOND;
