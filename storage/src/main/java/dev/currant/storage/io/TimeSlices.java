@@ -29,7 +29,6 @@ public final class TimeSlices {
   private static final int FLAGS_OFFSET = 8;
   private static final int RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
-  private static final int SCHED_IDLE = 5;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   /** A third of the default weight, so that the thread still progresses on busy cores. */
@@ -45,24 +44,6 @@ public final class TimeSlices {
       NativeFunctions.callFunction(
           NativeFunctions.findFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)),
           LOW_PRIORITY_INCREMENT);
-    }
-  }
-
-  /**
-   * Lets the calling thread, and the threads that it starts, run only on otherwise idle cores.
-   * Linux places a waking thread on such a core, but avoids the core of a thread that merely has a
-   * low priority. Has no effect on other systems. See journal/compaction-takes-cores.md.
-   */
-  public static void requestIdlePolicy() {
-    if (NativeFunctions.IS_LINUX) {
-      try (Arena arena = Arena.ofConfined()) {
-        NativeFunctions.callFunction(
-            NativeFunctions.findFunction(
-                "sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS)),
-            0,
-            SCHED_IDLE,
-            arena.allocate(JAVA_INT));
-      }
     }
   }
 

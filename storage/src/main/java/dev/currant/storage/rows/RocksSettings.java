@@ -1,13 +1,10 @@
 package dev.currant.storage.rows;
 
-import dev.currant.storage.io.TimeSlices;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -81,20 +78,9 @@ final class RocksSettings implements AutoCloseable {
                 .setNoBlockCache(true)
                 .setFilterPolicy(bloomFilter)
                 .setBlockSize(8 << 10));
-    startCompactionThreads(options.getEnv(), jobCount);
-  }
-
-  /**
-   * Opening the database then adds none. They inherit the policy of the thread that starts them.
-   */
-  private static void startCompactionThreads(Env environment, int threadCount) {
-    CompletableFuture.runAsync(
-            () -> {
-              TimeSlices.requestIdlePolicy();
-              environment.incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
-            },
-            task -> Thread.ofPlatform().name("currant-compaction-start").start(task))
-        .join();
+    // Starts the compaction threads now, so that opening the database adds none.
+    options.getEnv().incBackgroundThreadsIfNeeded(jobCount, Priority.LOW);
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   Options getOptions() {
