@@ -55,9 +55,6 @@ public final class Pacer {
   /** A queue shows two intervals late, so for this long after one the rate grows slowly. */
   private static final long SLOW_GROWTH_NANOS = 2 * SECOND;
 
-  /** A delay that this link's own rate causes cannot begin below a rate that it has delivered. */
-  private static final double MIN_SHARE_OF_DELIVERED_RATE = 0.8;
-
   private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
 
@@ -79,7 +76,6 @@ public final class Pacer {
 
   private final WindowedMaximum negatedBaseTransits = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
   private final WindowedMaximum negatedRecentTransits = new WindowedMaximum(MAX_QUEUE_DELAY_NANOS);
-  private final WindowedMaximum deliveredRates = new WindowedMaximum(SECOND);
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -259,7 +255,6 @@ public final class Pacer {
     if (heavyLoss || (queued && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }
-    deliveredRates.addSample((long) (intervalEchoedBytes / elapsedSeconds), nowNanos);
     adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
     // A sale can start at any moment, so an idle link is protected as if it were busy.
     double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
@@ -283,12 +278,12 @@ public final class Pacer {
         boolean growing =
             intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND;
         lastQueueGrowthNanos = growing ? nowNanos : lastQueueGrowthNanos;
-        double minBytesPerSecond =
-            Math.max(
-                growing ? MIN_BYTES_PER_SECOND : MIN_DELAYED_BYTES_PER_SECOND,
-                MIN_SHARE_OF_DELIVERED_RATE * deliveredRates.getMaximum(nowNanos));
         bytesPerSecond =
-            Math.min(bytesPerSecond, Math.max(minBytesPerSecond, 0.8 * bytesPerSecond));
+            Math.min(
+                bytesPerSecond,
+                Math.max(
+                    growing ? MIN_BYTES_PER_SECOND : MIN_DELAYED_BYTES_PER_SECOND,
+                    0.8 * bytesPerSecond));
       }
     } else if (intervalLimited || newBytesPerSecond > MAX_UTILIZATION * bytesPerSecond) {
       double factor = nowNanos - lastQueueGrowthNanos < SLOW_GROWTH_NANOS ? 1.08 : 1.25;
