@@ -19,3 +19,10 @@ The cluster has 24 nodes of eight cores, 48 clients of four and a hub. No machin
 
 ## Questions for a second cluster of one shard
 At full size, a shard stayed overloaded for 26 s after a stall of 1 s. Which of three changes ends that, and what does each gain by itself? One machine lacks the tunnel's cost, which takes the nodes' spare CPU time. The cluster is the first one's size.
+
+## Questions for the second run at full size
+1. With the changes, does any request fail outside a fault, and how far is p99 above the bare network's?
+2. Does a shard recover from the stall that collapsed it?
+3. Do reads fail in the sale, the freeze or the rebuild of `valdria-faults.yaml`? What breaks first at a higher load?
+
+The cluster and its rules are those of the first run.
