@@ -32,6 +32,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [An import's version bound takes another shard's clock](bug-1460-bound-takes-another-shards-clock.md)
 - [A Java client that falls behind collapses](bug-1480-client-collapse.md)
 - [A rebuild overloads its shard](bug-1461-rebuild-overloads-its-shard.md)
+- [A stall of one second collapses a shard](bug-1900-stall-collapses-a-shard.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Cold caches collapse](bug-1462-disk-queue-ignores-deadlines.md)
 - [One failed send turns UDP segmentation off](bug-1580-failed-send-disables-segmentation.md)
 - [A DNS server that does not answer](bug-1733-silent-dns-server.md)

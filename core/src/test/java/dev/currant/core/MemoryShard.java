@@ -31,6 +31,8 @@ final class MemoryShard implements Clock {
   /** Takes the indexes of a sender and a receiver. */
   BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
 
+  long oneWayNanos;
+
   /** Models the CPU time of a replica thread: further packets wait in its socket. */
   int maxPacketsPerStep = Integer.MAX_VALUE;
 
@@ -39,7 +41,7 @@ final class MemoryShard implements Clock {
 
   private final List<Queue<Delivery>> sockets = new ArrayList<>();
   private final SplittableRandom valueRandom = new SplittableRandom(1);
-  private final long oneWayNanos;
+
   private volatile long nowNanos = 1_000 * Times.SECOND;
 
   MemoryShard(int writeQuorum, AckHold ackHold, long oneWayMillis, SplittableRandom random) {

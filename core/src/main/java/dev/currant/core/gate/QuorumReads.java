@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.IntConsumer;
 
 /**
@@ -70,6 +70,11 @@ public final class QuorumReads {
       this.key = key;
     }
 
+    /** A watermark reserves no key, so only the peers' answers can end such a read. */
+    boolean yieldsToStreams() {
+      return reservedStamp == 0;
+    }
+
     /** Drops the readers that need no more answers, and returns whether any remain. */
     boolean retainWaitingReaders() {
       listeners.removeIf(listener -> !listener.reader().needsProof());
@@ -82,9 +87,10 @@ public final class QuorumReads {
   private final EntryTable table;
   private final Replicator replicator;
   private final RowLookup rowLookup;
-  private final Map<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
+  private final SequencedMap<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
   private final TokenBucket requestBudget = new TokenBucket(0.02);
+  private final TokenBucket delayedRequestBudget = new TokenBucket(0.02);
   private volatile boolean isSaturated;
   private long backlogBytes;
   private long lastId;
@@ -103,6 +109,9 @@ public final class QuorumReads {
     QuorumRead read = unsentByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new QuorumRead(key));
     read.reservedStamp = Math.max(read.reservedStamp, reader.reservedStamp);
     read.listeners.add(new Listener(reader, onAnswer));
+    if (!read.yieldsToStreams() && !hasTimelyQuorum(local.getNowNanos())) {
+      unsentByKey.putFirst(ByteBuffer.wrap(key), read);
+    }
   }
 
   /** Returns whether a further quorum read would only queue. Thread-safe. */
@@ -123,7 +132,7 @@ public final class QuorumReads {
     for (Iterator<QuorumRead> unsent = unsentByKey.values().iterator(); unsent.hasNext(); ) {
       QuorumRead read = unsent.next();
       if (read.retainWaitingReaders()
-          && (sentById.size() >= MAX_SENT_READS || !trySpendRequest(nowNanos))) {
+          && (sentById.size() >= MAX_SENT_READS || !trySpendRequest(read, nowNanos))) {
         break;
       }
       unsent.remove();
@@ -204,7 +213,7 @@ public final class QuorumReads {
     long roundTripNanos = peers.getQuorumRoundTripNanos();
     long retryNanos = (roundTripNanos + 3 * MILLISECOND) << Math.min(3, read.attemptCount++ / 2);
     local.timers.scheduleAction(nowNanos + retryNanos, () -> attemptRead(read, false));
-    if (!budgeted && !trySpendRequest(nowNanos)) {
+    if (!budgeted && !trySpendRequest(read, nowNanos)) {
       return;
     }
     rowLookup.lookUpRow(
@@ -215,11 +224,11 @@ public final class QuorumReads {
         });
   }
 
-  private boolean trySpendRequest(long nowNanos) {
-    requestBudget.refillTokens(
-        hasTimelyQuorum(nowNanos) ? MAX_REQUESTS_PER_SECOND : MAX_DELAYED_REQUESTS_PER_SECOND,
-        nowNanos);
-    return requestBudget.tryTakeTokens(1);
+  private boolean trySpendRequest(QuorumRead read, long nowNanos) {
+    requestBudget.refillTokens(MAX_REQUESTS_PER_SECOND, nowNanos);
+    delayedRequestBudget.refillTokens(MAX_DELAYED_REQUESTS_PER_SECOND, nowNanos);
+    boolean isLimited = read.yieldsToStreams() && !hasTimelyQuorum(nowNanos);
+    return (!isLimited || delayedRequestBudget.tryTakeTokens(1)) && requestBudget.tryTakeTokens(1);
   }
 
   private boolean hasTimelyQuorum(long nowNanos) {
@@ -230,7 +239,8 @@ public final class QuorumReads {
 
   private void sendRequests(QuorumRead read) {
     long nowNanos = local.getNowNanos();
-    boolean skipsDelayedPeers = hasTimelyQuorum(nowNanos);
+    // A timely peer may be unable to answer, so later attempts go to all.
+    boolean skipsDelayedPeers = read.attemptCount <= 2 && hasTimelyQuorum(nowNanos);
     for (Peer peer : peers) {
       if ((read.answeredPeerMask & (1 << peer.index)) == 0
           && peer.isReachableVoter(nowNanos)

@@ -6,14 +6,15 @@ import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** All voters stall under a load that leaves their replica threads little spare capacity. */
-class StalledShardTest {
+/** Quorum reads while the peers' packets are late. */
+class DelayedQuorumReadTest {
   private static final int PACKETS_PER_MILLI = 4;
   private static final int WRITES_PER_MILLI = 3;
   private static final int READS_PER_MILLI = 20;
@@ -21,9 +22,10 @@ class StalledShardTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 6, random.split());
+  private int successCount;
 
   @Test
-  void quorumReadsDoNotDelayTheStreamsAfterTheStall() {
+  void requestsDoNotDelayTheStreamsAfterAStallOfBusyVoters() {
     shard.runUntilServing();
     shard.maxPacketsPerStep = PACKETS_PER_MILLI;
     var _ = measureWaitingReadShare(1_000);
@@ -36,13 +38,38 @@ class StalledShardTest {
     assertThat(measureWaitingReadShare(500)).isLessThan(0.1);
   }
 
+  @Test
+  void readsThatReserveAKeyKeepTheirRateOnLinksThatBecameSlower() {
+    shard.runUntilServing();
+    var _ = measureWaitingReadShare(1_000);
+    shard.runSteps(500);
+    shard.oneWayNanos += 20 * Times.MILLISECOND;
+    successCount = 0;
+
+    MemoryHost host = shard.hosts.getFirst();
+    RequestOptions options = new RequestOptions();
+    options.quorum = true;
+    options.reservedStamp = 1;
+    for (int millis = 0; millis < 2_000; millis++) {
+      for (int index = 0; index < WRITES_PER_MILLI; index++) {
+        byte[] key = createKey();
+        host.reader.beginPipeline();
+        host.reader.readAsync(key, Slots.computeSlot(key), options, new SuccessCounter<>());
+      }
+      shard.runStep();
+    }
+    shard.runSteps(200);
+
+    assertThat(successCount).isEqualTo(2_000 * WRITES_PER_MILLI);
+  }
+
   private double measureWaitingReadShare(int durationMillis) {
     int waitingCount = 0;
     for (int millis = 0; millis < durationMillis; millis++) {
       for (MemoryHost host : shard.hosts) {
         for (int index = 0; index < WRITES_PER_MILLI; index++) {
           host.replica.submitWrite(
-              createKey(), shard.createValue(100), new RequestOptions(), new IgnoredOutcome<>());
+              createKey(), shard.createValue(100), new RequestOptions(), new SuccessCounter<>());
         }
         for (int index = 0; index < READS_PER_MILLI; index++) {
           waitingCount += startRead(host, createKey()) ? 0 : 1;
@@ -58,19 +85,21 @@ class StalledShardTest {
   }
 
   /** Returns whether the read was answered at once. */
-  private static boolean startRead(MemoryHost host, byte[] key) {
+  private boolean startRead(MemoryHost host, byte[] key) {
     if (host.tryRead(key) != null) {
       return true;
     }
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
-    host.reader.readAsync(key, Slots.computeSlot(key), options, new IgnoredOutcome<ReadResult>());
+    host.reader.readAsync(key, Slots.computeSlot(key), options, new SuccessCounter<ReadResult>());
     return false;
   }
 
-  private static final class IgnoredOutcome<T> implements RequestCallback<T> {
+  private final class SuccessCounter<T> implements RequestCallback<T> {
     @Override
-    public void onSuccess(T result) {}
+    public void onSuccess(T result) {
+      successCount++;
+    }
 
     @Override
     public void onFailure(ErrorCode code, String message) {}
