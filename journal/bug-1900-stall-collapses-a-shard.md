@@ -36,8 +36,9 @@ An earlier run had the loops at the lowest ordinary priority, with no pause betw
 
 ### A mistake in the first version
 
-A model that tested faults saw by reading that A also limited the checks of conditional writes, which no stream can answer. After the links had become 20 ms slower, most of them failed.
-They are now exempt. It also saw that a request was never sent to a delayed peer while a timely one did not answer; the third attempt now goes to all. That part has no test.
+A model that tested faults saw by reading that A also limited the checks of conditional writes, which no stream can answer. After the links had become 20 ms slower, 846 of 6,000 such checks succeeded in a test.
+They now have a budget of their own. A second limit beside the first was tried before that, and lost nearly the whole gain in the test of the stall, probably since the first saved up a burst of 300 requests.
+That model also saw that a request was never sent to a delayed peer while a timely one did not answer; the third attempt now goes to all. That part has no test.
 
 ## The trigger: compactions
 

@@ -56,6 +56,8 @@ class DelayedQuorumReadTest {
         host.reader.beginPipeline();
         host.reader.readAsync(key, Slots.computeSlot(key), options, new SuccessCounter<>());
       }
+      // Keeps the peers from becoming idle, in which state their echoes never count as late.
+      host.startWrite(createKey(), shard.createValue(100), _ -> {});
       shard.runStep();
     }
     shard.runSteps(200);

@@ -90,7 +90,7 @@ public final class QuorumReads {
   private final SequencedMap<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
   private final TokenBucket requestBudget = new TokenBucket(0.02);
-  private final TokenBucket delayedRequestBudget = new TokenBucket(0.02);
+  private final TokenBucket reservationBudget = new TokenBucket(0.02);
   private volatile boolean isSaturated;
   private long backlogBytes;
   private long lastId;
@@ -225,10 +225,11 @@ public final class QuorumReads {
   }
 
   private boolean trySpendRequest(QuorumRead read, long nowNanos) {
-    requestBudget.refillTokens(MAX_REQUESTS_PER_SECOND, nowNanos);
-    delayedRequestBudget.refillTokens(MAX_DELAYED_REQUESTS_PER_SECOND, nowNanos);
+    TokenBucket budget = read.yieldsToStreams() ? requestBudget : reservationBudget;
     boolean isLimited = read.yieldsToStreams() && !hasTimelyQuorum(nowNanos);
-    return (!isLimited || delayedRequestBudget.tryTakeTokens(1)) && requestBudget.tryTakeTokens(1);
+    budget.refillTokens(
+        isLimited ? MAX_DELAYED_REQUESTS_PER_SECOND : MAX_REQUESTS_PER_SECOND, nowNanos);
+    return budget.tryTakeTokens(1);
   }
 
   private boolean hasTimelyQuorum(long nowNanos) {
