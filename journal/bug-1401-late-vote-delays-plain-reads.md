@@ -1,4 +1,4 @@
-# Bug 1401: a late vote beside a silent voter delays plain reads (open for the first stall)
+# Bug 1401: a late vote beside a silent voter delays plain reads (open for stalls over 250 ms)
 
 **Found by** two runs on [separate machines](scale-one-shard.md). While `a0` was restarted or rebuilt, plain reads at the healthy `b0` and `c0` had p99 143 to 297 ms. With `a0` merely dead, they had 4 to 8 ms.
 They were slow in the half seconds in which writes took 300 to 600 ms instead of 180. The Java client's reads were not.
@@ -33,8 +33,11 @@ Why the flushes stalled on separate machines is not known. They did so after the
 With a stall of 200 ms in each second, read p99 after the first stall is 0.2 ms, and 0.3 for the hot key. **Writes pay for it:** their p50 rises from 152 to 343 ms, and their p99 from 332 to 346.
 Without stalls nothing changes: 152 and 155 ms.
 
-## What remains
-The first stall in 5 to 10 s, and the part of a stall beyond about 300 ms, still delay reads. With the first stall included, the run above has p99 53 ms, and 114 for the hot key.
-The test is `SlowNodeTest.knownIssueFirstFlushStallBesideADeadVoterDelaysPlainReads`.
+## What that left
+The first stall in 5 to 10 s, and the part of a stall beyond about 300 ms, still delayed reads. With the first stall included, the run above has p99 53 ms, and 114 for the hot key.
 
 On six processes that share one disk and six busy cores, plain reads in `b` and `c` had p99 91 and 97 ms during the faults, against 268 and 281 before. That is one run each, and their stalls differed.
+
+## The deferred vote
+The second option has since [replaced that lead](plain-reads-beside-stalls.md): the silent voter's vote counts only up to 250 ms after the due time, which is the second way to take effect. The first stall delays no read (`SlowNodeTest.firstFlushStallBesideADeadVoterDelaysNoPlainRead`), and only the writes that meet a stall wait for it.
+The part of a stall beyond the deferral still delays reads: `SlowNodeTest.knownIssueLongFlushStallBesideADeadVoterDelaysPlainReads`.

@@ -1,4 +1,4 @@
-# Bug 850: a backlogged voter delays plain reads elsewhere (open)
+# Bug 850: a backlogged voter delays plain reads elsewhere (fixed, except for forwarded reads)
 
 **Found by** `SlowNodeRun`, with a replica thread of `a0` that runs for 1 ms between pauses of 150 to 240 ms.
 
@@ -10,4 +10,9 @@
 
 **Wrong guess.** After its own pause, a coordinator could suspect every peer and choose no lead for its due times. Falling back to the reachable peers changed nothing, and a trace showed the usual lead of 77 ms.
 
-**Test.** `SlowNodeTest.knownIssueBackloggedVoterDelaysPlainReadsAtOtherCopies`. Two cases of that class first required the limit at p99, and passed by the chance of their seed. They now require it at p95.
+**Causes and fix.** A later [trace](plain-reads-beside-stalls.md) found three. Each time that the voter ran, its late clock samples made the others move all due times earlier, which also explains the later stall. Its silence counted as a second vote for its own entries.
+And its quorum reads took writes from their coordinators before those had chosen a due time. With reads at all other members, their p99 fell from 127 to 6.3 ms.
+
+**What remains.** Without a read replica, the plain reads that another node of the region forwards have a p99 of 13 to 63 ms in seeds 1 to 4, against a limit of 22. Some wait at the next voter for writes of the backlogged one. That was not traced further.
+
+**Tests.** `SlowNodeTest.backloggedVoterDelaysNoPlainReadAtOtherCopies`, `StalledShardTest`, and the expected failure `SlowNodeTest.knownIssueBackloggedVoterDelaysTheForwardedReadsOfItsRegion`. Two cases of `SlowNodeTest` first required the limit at p99, and passed by the chance of their seed. They now require it at p95.

@@ -219,7 +219,7 @@ final class SlowNodeTest {
   /** Bug 1401. The first stall precedes the measurement. */
   @Test
   void dueTimesCoverRepeatedFlushStallsBesideADeadVoter() {
-    SlowNodeRun run = createRunWithFlushStalls(3300 * MILLISECOND);
+    SlowNodeRun run = createRunWithFlushStalls(3300 * MILLISECOND, 200);
 
     runWithoutFailedReads(run);
 
@@ -231,7 +231,7 @@ final class SlowNodeTest {
   /** Bug 1401. */
   @Test
   void firstFlushStallBesideADeadVoterDelaysNoPlainRead() {
-    SlowNodeRun run = createRunWithFlushStalls(SlowNodeRun.FAULT_START_NANOS);
+    SlowNodeRun run = createRunWithFlushStalls(SlowNodeRun.FAULT_START_NANOS, 200);
     run.measuredEndNanos = SlowNodeRun.FAULT_START_NANOS + SECOND;
 
     runWithoutFailedReads(run);
@@ -239,8 +239,32 @@ final class SlowNodeTest {
     assertThat(run.hotKeyReads.computePercentileMillis(99)).isLessThan(READ_LIMIT_MILLIS);
   }
 
-  /** Reads at voter 1, while voter 0 is dead and one flush of voter 2 per second takes 200 ms. */
-  private static SlowNodeRun createRunWithFlushStalls(long firstStallNanos) {
+  /** An expected failure: see journal/bug-1401-late-vote-delays-plain-reads.md. */
+  @Test
+  void knownIssueLongFlushStallBesideADeadVoterDelaysPlainReads() {
+    SlowNodeRun run = createRunWithFlushStalls(SlowNodeRun.FAULT_START_NANOS, 450);
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.hotKeyReads.computePercentileMillis(99)).isGreaterThan(READ_LIMIT_MILLIS);
+  }
+
+  /** An expected failure: see journal/bug-850-backlogged-voter-delays-plain-reads.md. */
+  @Test
+  void knownIssueBackloggedVoterDelaysTheForwardedReadsOfItsRegion() {
+    SlowNodeRun run =
+        new SlowNodeRun(
+            1, Route.FORWARDER, Impairment.REPLICA_THREAD_BACKLOG, 0, /* hasReadReplicas= */ false);
+    run.measuredEndNanos = SlowNodeRun.FAULT_START_NANOS + SECOND;
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(99))
+        .isGreaterThan(NEAREST_ROUND_TRIP_MILLIS[0] + READ_LIMIT_MILLIS);
+  }
+
+  /** Reads at voter 1, while voter 0 is dead and one flush of voter 2 per second stalls. */
+  private static SlowNodeRun createRunWithFlushStalls(long firstStallNanos, long stallMillis) {
     SlowNodeRun run =
         new SlowNodeRun(1, Route.VOTER, Impairment.NONE, 1, /* hasReadReplicas= */ false);
     run.scenario.replicas.faults.add(new Fault(FaultKind.CRASH, 3 * SECOND, 10 * SECOND, 0));
@@ -249,7 +273,12 @@ final class SlowNodeTest {
         startNanos += SECOND) {
       run.scenario.replicas.faults.add(
           new Fault(
-              FaultKind.THROTTLED_DISK, startNanos, 20 * MILLISECOND, 2, 2, 200 * MILLISECOND));
+              FaultKind.THROTTLED_DISK,
+              startNanos,
+              20 * MILLISECOND,
+              2,
+              2,
+              stallMillis * MILLISECOND));
     }
     run.measuredEndNanos = SlowNodeRun.FAULT_END_NANOS;
     return run;

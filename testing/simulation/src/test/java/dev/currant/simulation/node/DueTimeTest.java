@@ -1,5 +1,6 @@
 package dev.currant.simulation.node;
 
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.RequestOptions;
@@ -50,6 +51,21 @@ class DueTimeTest {
     shard.runFor(200);
 
     assertThat(countSlowReads(shard, 400, liveIndexes, liveIndexes)).isZero();
+    checkAllReads(shard);
+  }
+
+  /** Voter 0 does not hear voter 2, whose vote then commits each write long before voter 1's. */
+  @Test
+  void deferredVoteMakesAWriteTakeEffectAtOneInstantAtEveryCopy() {
+    ScriptedShard shard = startShard();
+    countSlowReads(shard, 200, new int[] {0}, VOTERS);
+    shard.getLink(2, 0).cutCount++;
+    countSlowReads(shard, 400, new int[] {0}, VOTERS);
+    shard.getNode(1).getDiskConditions().throttleNanos = 200 * MILLISECOND;
+
+    assertThat(countSlowReads(shard, 600, new int[] {0}, new int[] {0, 1})).isZero();
+    countSlowReads(shard, 600, new int[] {0}, VOTERS);
+
     checkAllReads(shard);
   }
 
