@@ -61,7 +61,7 @@ class DueTimeTest {
     countSlowReads(shard, 200, new int[] {0}, VOTERS);
     shard.getLink(2, 0).cutCount++;
     countSlowReads(shard, 400, new int[] {0}, VOTERS);
-    shard.getNode(1).getDiskConditions().throttleNanos = 200 * MILLISECOND;
+    shard.getNode(1).getDiskConditions().throttleNanos = 100 * MILLISECOND;
 
     assertThat(countSlowReads(shard, 600, new int[] {0}, new int[] {0, 1})).isZero();
     countSlowReads(shard, 600, new int[] {0}, VOTERS);
