@@ -71,7 +71,13 @@ So the margin costs writes about 65 ms on machines that stall, and `busy_hold_ma
 `scenarios/slow-voter.yaml` at **a fifth of its rates**, with 100,000 keys, on 12 cores of a shared machine: one core per node. At 40%, windows without a fault already had 10 to 15 ms. Old and new builds alternated, both with the trace.
 Each figure is the p99 of the worst 10 s window during the faults, in ms. Every run kept every promise.
 
-RESULTS
+| Reads at | 91660b89: regions a and b | Region c | With the changes: a and b | Region c |
+| --- | --- | --- | --- | --- |
+| The read replicas, three runs | 197, 140, 154 | 19, 25, 39 | 8.9, 7.1, 7.3 | **44**, 7.6, **10.5** |
+| The healthy voters, one run | 651 | | **16.5** | |
+
+The 44 ms were one read that met a repeated entry, which was fixed afterwards. The 10.5 ms were the first late watermark while `c0` was frozen.
+Write p50 in a and c was 105 and 156 to 157 ms before, and 112 to 117 and 161 to 167 afterwards, outside the faults.
 
 ## What failed on the way
 
