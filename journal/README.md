@@ -34,6 +34,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [A rebuild overloads its shard](bug-1461-rebuild-overloads-its-shard.md)
 - [A stall of one second collapses a shard](bug-1900-stall-collapses-a-shard.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [A read with a fallback waits for a shared miss](bug-1910-fallback-read-waits-for-a-shared-miss.md)
+- [A forced start needs every read replica](bug-1930-forced-init-needs-every-read-replica.md)
 - [Cold caches collapse](bug-1462-disk-queue-ignores-deadlines.md)
 - [One failed send turns UDP segmentation off](bug-1580-failed-send-disables-segmentation.md)
 - [A DNS server that does not answer](bug-1733-silent-dns-server.md)

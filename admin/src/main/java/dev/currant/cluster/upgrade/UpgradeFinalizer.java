@@ -90,26 +90,37 @@ public record UpgradeFinalizer(Topology topology, ClientCredentials credentials)
 
   /**
    * Raises a cluster whose voters were erased to {@code recordedLevel}, and at least to the level
-   * of the previous release, so that no upgrade is finalized. Returns whether all members then use
-   * the level of the newest release among them.
+   * of the previous release, so that no upgrade is finalized. Returns whether the members that
+   * reply then use the level of the newest release among them.
    */
   public boolean restoreLevel(int recordedLevel) throws IOException {
     List<Reply> replies = sendLevels(topology.listAllNodes(), 0, 0);
     int newestLevel = listLevels(replies, LevelReport::supportedLevel).reduce(1, Math::max);
     int knownLevel =
         listLevels(replies, LevelReport::currentLevel).reduce(recordedLevel, Math::max);
-    return raiseEmptyCluster(replies, Math.max(knownLevel, newestLevel - 1)) == newestLevel;
+    List<Reply> receivedReplies =
+        replies.stream().filter(reply -> !reply.report.equals(NO_REPORT)).toList();
+    // A silent member is known to support only the level that the cluster has reached.
+    int maxLevel =
+        receivedReplies.size() < replies.size()
+            ? knownLevel
+            : Math.max(knownLevel, newestLevel - 1);
+    return raiseEmptyCluster(receivedReplies, maxLevel) == newestLevel;
   }
 
   private int raiseEmptyCluster(List<Reply> replies, int maxLevel) throws IOException {
     int level = listLevels(replies, LevelReport::supportedLevel).reduce(maxLevel, Math::min);
-    return level > 0 && runStep(level, level, LevelReport::currentLevel).isEmpty() ? level : 0;
+    List<Topology.Node> members = replies.stream().map(Reply::node).toList();
+    return level > 0 && runStep(members, level, level, LevelReport::currentLevel).isEmpty()
+        ? level
+        : 0;
   }
 
   private void raiseLevel(int level) throws IOException {
-    List<Reply> laggingReplies = runStep(0, level, LevelReport::storedLevel);
+    List<Reply> laggingReplies =
+        runStep(topology.listAllNodes(), 0, level, LevelReport::storedLevel);
     if (laggingReplies.isEmpty()) {
-      laggingReplies = runStep(level, level, LevelReport::currentLevel);
+      laggingReplies = runStep(topology.listAllNodes(), level, level, LevelReport::currentLevel);
     }
     if (!laggingReplies.isEmpty()) {
       throw createFailure(
@@ -122,10 +133,14 @@ public record UpgradeFinalizer(Topology topology, ClientCredentials credentials)
   /**
    * Returns the last replies of the members whose {@code field} stays below {@code storedLevel}.
    */
-  private List<Reply> runStep(int currentLevel, int storedLevel, ToIntFunction<LevelReport> field)
+  private List<Reply> runStep(
+      List<Topology.Node> members,
+      int currentLevel,
+      int storedLevel,
+      ToIntFunction<LevelReport> field)
       throws IOException {
     List<Reply> laggingReplies = new ArrayList<>();
-    topology.listAllNodes().forEach(node -> laggingReplies.add(new Reply(node, NO_REPORT, "")));
+    members.forEach(node -> laggingReplies.add(new Reply(node, NO_REPORT, "")));
     Polling.waitUntil(
         () -> {
           List<Topology.Node> nodes = laggingReplies.stream().map(Reply::node).toList();

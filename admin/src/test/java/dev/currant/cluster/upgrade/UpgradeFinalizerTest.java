@@ -136,6 +136,21 @@ final class UpgradeFinalizerTest {
         .hasSize(expectedLevel == 3 ? 0 : 1);
   }
 
+  /** Bug 1930. Without a record, the silent member may run any earlier release. */
+  @ParameterizedTest
+  @CsvSource({"3, 3", "2, 2", "0, 1"})
+  void recordedLevelIsRestoredBesideASilentReadReplica(int recordedLevel, int expectedLevel)
+      throws IOException {
+    reports.replaceAll((_, _) -> new LevelReport(1, 1, 3));
+    reports.remove("a0-r1");
+
+    boolean isNewest =
+        new UpgradeFinalizer(topology, ClientCredentials.NONE).restoreLevel(recordedLevel);
+
+    assertThat(reports.values()).containsOnly(new LevelReport(expectedLevel, expectedLevel, 3));
+    assertThat(isNewest).isEqualTo(expectedLevel == 3);
+  }
+
   private UpgradeFinalizer.Result finalizeUpgrade() throws IOException {
     return new UpgradeFinalizer(fileTopology, ClientCredentials.NONE)
         .refreshTopology()

@@ -49,11 +49,13 @@ final class SharedMisses {
 
   /**
    * Returns whether {@code read} waits for an earlier request, or else for its own timer. On a slow
-   * network a vain wait costs a round trip, so only a key that the cache has admitted is shared.
+   * network a vain wait costs a round trip, so only a key that the cache has admitted is shared,
+   * and no read with a fallback, whose time the wait could exceed.
    */
   boolean tryShareRequest(ReadRequest read, long roundTripNanos, long nowNanos) {
     boolean isSlow = roundTripNanos > MAX_ROUND_TRIP_NANOS;
-    if (read.awaitedRenewal != null || (isSlow && !cache.hasRow(read.key))) {
+    boolean hasFallback = read.fallbackNanos != Long.MAX_VALUE;
+    if (read.awaitedRenewal != null || (isSlow && (hasFallback || !cache.hasRow(read.key)))) {
       cache.countMiss();
       return false;
     }

@@ -2,6 +2,7 @@ package dev.currant.simulation.javaclient;
 
 import static dev.currant.simulation.javaclient.IsolatedRegionRun.CUT_END_NANOS;
 import static dev.currant.simulation.javaclient.IsolatedRegionRun.CUT_START_NANOS;
+import static dev.currant.simulation.javaclient.IsolatedRegionRun.FAR_REGION_INDEX;
 import static dev.currant.simulation.javaclient.IsolatedRegionRun.selectReads;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
@@ -17,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IsolatedRegionTest {
   private static final RequestOptions FALLBACK =
@@ -60,6 +62,22 @@ class IsolatedRegionTest {
         .isNotEmpty()
         .allMatch(Read::succeeded)
         .anyMatch(read -> read.outcome().equals("watermark"));
+  }
+
+  /** Bug 1910. */
+  @ParameterizedTest
+  @ValueSource(longs = {8, 9, 10})
+  void fallbackReadsDoNotWaitForDefaultReadsOnASlowLocalNetwork(long seed) {
+    IsolatedRegionRun run = new IsolatedRegionRun(seed, Layout.ONE_SHARD, false, FALLBACK);
+    run.nearCacheBytes = 1 << 20;
+    run.scenario.replicas.delayNanos[FAR_REGION_INDEX][FAR_REGION_INDEX] = MILLISECOND;
+
+    runAndCheck(run);
+
+    assertThat(selectReads(run.reads, CUT_START_NANOS, CUT_END_NANOS))
+        .isNotEmpty()
+        .filteredOn(read -> read.latencyNanos() > 20 * MILLISECOND)
+        .isEmpty();
   }
 
   @ParameterizedTest
