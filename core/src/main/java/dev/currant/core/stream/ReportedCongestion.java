@@ -6,19 +6,19 @@ import dev.currant.core.time.Times;
 
 /**
  * Turns reports of a backlog into a signal for bulk transfers. They nearly stop during the signal,
- * so reports that keep it on for 5 s longer than off have another cause. Those are ignored for 25
- * s. Thread-safe.
+ * so reports that outlast 5 s of it have another cause. Those count again after an interruption, or
+ * after 30 s. Thread-safe.
  */
 public final class ReportedCongestion {
-  private static final long MAX_EXCESS_NANOS = 5 * SECOND;
-  private static final long IGNORED_NANOS = 25 * SECOND;
+  private static final long TEST_NANOS = 5 * SECOND;
+  private static final long TEST_PERIOD_NANOS = 30 * SECOND;
+
+  /** A gap of this many signal durations interrupts the reports. */
+  private static final int INTERRUPTION_FACTOR = 3;
 
   private final long signalNanos;
-
-  /** By how much the signal's recent time on exceeds its time off. */
-  private long excessNanos;
-
-  private long ignoredUntilNanos = Times.DISTANT_PAST;
+  private long firstReportNanos;
+  private long lastReportNanos = Times.DISTANT_PAST;
   private volatile long endNanos = Times.DISTANT_PAST;
 
   /** Each report counts for {@code signalNanos}. */
@@ -32,15 +32,12 @@ public final class ReportedCongestion {
   }
 
   public synchronized void recordReport(long nowNanos) {
-    if (nowNanos < ignoredUntilNanos) {
-      return;
+    if (nowNanos - lastReportNanos > INTERRUPTION_FACTOR * signalNanos) {
+      firstReportNanos = nowNanos;
     }
-    long offNanos = Math.max(0, nowNanos - endNanos);
-    long addedNanos = nowNanos + signalNanos - Math.max(nowNanos, endNanos);
-    excessNanos = Math.max(0, excessNanos - offNanos) + addedNanos;
-    endNanos = nowNanos + signalNanos;
-    if (excessNanos > MAX_EXCESS_NANOS) {
-      ignoredUntilNanos = endNanos + IGNORED_NANOS;
+    lastReportNanos = nowNanos;
+    if ((nowNanos - firstReportNanos) % TEST_PERIOD_NANOS < TEST_NANOS) {
+      endNanos = nowNanos + signalNanos;
     }
   }
 }
