@@ -36,6 +36,9 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A read with a fallback waits for a shared miss](bug-1910-fallback-read-waits-for-a-shared-miss.md)
 - [A forced start needs every read replica](bug-1930-forced-init-needs-every-read-replica.md)
+- [One slow reader slows a rebuild](bug-1931-slow-reader-slows-a-rebuild.md)
+- [A pipeline fails while all caches fill](bug-1932-pipeline-fails-during-a-cache-fill.md)
+- [The tail at full size: what was fixed, tried and left](speed-fixes-of-0.4.0.md)
 - [Cold caches collapse](bug-1462-disk-queue-ignores-deadlines.md)
 - [One failed send turns UDP segmentation off](bug-1580-failed-send-disables-segmentation.md)
 - [A DNS server that does not answer](bug-1733-silent-dns-server.md)

@@ -124,6 +124,10 @@ Not built: a signal from the mean delay, which needs periodic pauses and would b
 - A donor renewed the pin on its log every 1,024 rows. By calculation, at 1 MB/s with rows over 7 KB the pin could expire, and the replay then be refused. It is now renewed every 128 KiB. That has no test.
 - After a failure, the donor asked again for all slots that were older than a short replay. The receiver now keeps those that the donor's log still reaches.
 
+## At full size
+
+[A second run](where-the-time-goes.md#faults-at-full-size) failed no read of the shard during a rebuild. The first run's failures had the shape of [bug 1900](bug-1900-stall-collapses-a-shard.md), which needs no rebuild.
+
 ## What stays
 
 - A read p99 of 10 ms is not met during a capped rebuild: the donor's clients had 21 to 81 ms with the final build.

@@ -42,7 +42,7 @@ That model also saw that a request was never sent to a delayed peer while a time
 
 ## The trigger: compactions
 
-The collapse after the load began while the voters compacted. A compaction runs on three threads for 10 to 20 s, about every ten minutes at this write rate.
+The collapse after the load began while the voters compacted. A compaction runs on three threads for 10 to 20 s. The next ones came about ten minutes after the load.
 Their priority is the lowest, yet they kept 1.7 cores while the replica thread ran for 0.4 and waited for 0.4: Linux does not place a waking thread on their cores.
 
 Loops stood in for them on the small cluster. The cells are the median of the half seconds' p99, for each turn of 14 s.

@@ -330,3 +330,14 @@ Five testers, all models that wrote none of these changes, read the diffs of the
 | `UpdateOverloadTest`: three senders may get `UNKNOWN` | **Weaker** than when it was added with the partial fix of 1546. It is now an expected failure of that bug, with the same workload, seed and limit on goodput. |
 | `SlotMoveTest`: the far region's batched writes may take over 1 s | **Weaker.** It is the expected failure of [bug 1806](bug-1806-slow-batch-in-a-handoff.md). Nobody else has checked it. |
 | `testing/run-tests` | The same modules. It would have missed a group that died before its tests, which is corrected. |
+
+## The work on the tail at full size (from `91660b89`)
+
+A tester, a model that wrote none of them, read every changed test up to `8b29185b`. Later commits only add tests.
+
+| Change | Verdict |
+| --- | --- |
+| `TransferPacerTest` | **Weaker.** It required 50 MB/s under a constant signal, where the new pacer sends 1 MB/s by design. It now requires 20 MB/s under a signal that is on for at most half of the time. Nothing tests a signal between 50 and 99%, the reply backlog, or the renewal of the log's pin. |
+| `ArchitectureTest` | Lets `bench` use `client.internal.trace`, and forbids that to all others. |
+| `CongestionSignalTest`, `UpgradeFinalizerTest`, `SlowNodeTest` | Stricter. Three expected failures became ordinary tests. |
+| All others | As strict, or additions only. Two planted bugs follow the code, and were not run. |
