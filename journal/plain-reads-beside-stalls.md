@@ -74,10 +74,19 @@ Each figure is the p99 of the worst 10 s window during the faults, in ms. Every 
 | Reads at | 91660b89: regions a and b | Region c | With the changes: a and b | Region c |
 | --- | --- | --- | --- | --- |
 | The read replicas, three runs | 197, 140, 154 | 19, 25, 39 | 8.9, 7.1, 7.3 | **44**, 7.6, **10.5** |
-| The healthy voters, one run | 651 | | **16.5** | |
+| The healthy voters, two runs and three | 651, 177 | | **16.5**, **19.6**, **11.8** | |
 
 The 44 ms were one read that met a repeated entry, which was fixed afterwards. The 10.5 ms were the first late watermark while `c0` was frozen.
 Write p50 in a and c was 105 and 156 to 157 ms before, and 112 to 117 and 161 to 167 afterwards, outside the faults.
+At the voters, windows without a fault also had 11 to 14 ms. The last three of those runs had 17 cores, and the new build's two had no trace.
+
+Three runs at 40% of the rates, on 17 cores and without the trace, had 48, 10.2 and 9.1 ms at the read replicas; the old build had 108 in one run on 12 cores. The first one also had a backlog of 1.5 s from the warm-up, and half seconds with up to 126 ms after `c0` had returned. Neither was traced.
+
+**At the full rates, on all 32 cores,** two runs of c8fa321d with the trace had these worst windows at the read replicas. There was no time for a third. 94ced6fb had 195 ms.
+
+| No fault | Starved | Paused repeatedly | Frozen | Slow disk | Restarted |
+| --- | --- | --- | --- | --- | --- |
+| 7.1, 6.4 | **16.4**, **15.5** | 6.7, 5.7 | 6.3, 6.4 | 6.0, 5.9 | 7.2, 6.3 |
 
 ## What failed on the way
 
@@ -89,6 +98,8 @@ Write p50 in a and c was 105 and 156 to 157 ms before, and 112 to 117 and 161 to
 
 ## What remains
 
+- **The starved voter misses the target.** Every wait over 25 ms in that fault was for a write that it coordinated, with wide bounds, and mostly without its own vote at the reader: up to 45 ms, at all three read replicas at once.
+  So the readers had these bounds only from the other voters' votes. The likely cause is that those voters relay bounds which they converted from a late packet, and send nothing when they narrow them. A notice with the narrowed bounds was not tried.
 - Reads at the stalled node itself wait for the stall. After one of over 50 ms, they can wait another 60 ms, since its peers' packets say for a round trip that they do not hear it.
 - The first delay of a needed watermark in 15 to 30 s makes reads wait, as does the first lost packet of a new link beside a silent voter.
 - A plain read that falls back to a quorum still selects the newest version, and waits up to a whole write for it.
