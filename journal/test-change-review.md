@@ -341,3 +341,4 @@ A tester, a model that wrote none of them, read every changed test up to `8b2918
 | `ArchitectureTest` | Lets `bench` use `client.internal.trace`, and forbids that to all others. |
 | `CongestionSignalTest`, `UpgradeFinalizerTest`, `SlowNodeTest` | Stricter. Three expected failures became ordinary tests. |
 | All others | As strict, or additions only. Two planted bugs follow the code, and were not run. |
+| The new test of deferred votes | Its author lowered its flush delay from 200 to 100 ms after it had failed, since two such flushes exceed the deferral of 250 ms. Nobody else has checked that. |

@@ -77,7 +77,7 @@ The last were all 16 clients of region `b`, where `c` needed 345 s and `a` 419. 
 | [Quorum reads yield to the streams](bug-1900-stall-collapses-a-shard.md) | One shard: Java reads that fail after a stall of 1 s | 290,000 to 790,000 | 12,000 to 81,000 |
 | [A late lease answers the waiting hits](client-stalls.md) | One machine, a starved tunnel: p99 | All reads fail | 27 to 30 ms |
 | [The near cache resizes early](client-stalls.md) | 64 stalls of the I/O thread | 2 to 3 ms each | 0.04 ms |
-| [Plain reads beside a stalled member](plain-reads-beside-stalls.md) | `slow-voter.yaml` | See there | |
+| [Plain reads beside a stalled member](plain-reads-beside-stalls.md) | `slow-voter.yaml`: the worst 10 s at read replicas | Up to 195 ms, in earlier runs | 5.7 to 7.2 ms; 16 beside a starved voter |
 | [A rebuild yields to reads](bug-1461-rebuild-overloads-its-shard.md) | One machine, a capped donor: p99 | 698 to 2,114 ms | 21 to 81 ms |
 
 The same stalls of 0.1 to 3 s ran on both full-size clusters, in all four shards. Before, 3.8 million items failed, and a shard needed 26 s to recover from a stall of its voters. After, 0.6 million failed, and it needed 3 s. After the stall of another shard, failures lasted 8 s instead of 10.
@@ -138,6 +138,7 @@ One client failed first, at 11.5 s. From 27.5 s on, writes and then reads failed
 ## Bug 1901: a starved client fails reads
 A Java client on a starved host falls behind for 2 to 8 s, and then fails reads with `BUSY the client's I/O thread starts requests more slowly than they arrive`. Lettuce in the same process, with a ninth of the reads, does not.
 It happened without any fault: in one warm-up, at the start of another run, and once in the 480 s above. A stall of a shard makes it likelier, since the near cache then stops answering.
+In that last case it was one client, with only 0.02 cores of steal time over the whole run, so a short stall of its host is a guess.
 The thread needs 0.3 to 0.44 cores, and its profile is flat: the kernel has 28%, TLS about 8%, and the leases' changed keys 7%. The benchmark also checks each value on that thread, for another 7%.
 
 ## One shard
