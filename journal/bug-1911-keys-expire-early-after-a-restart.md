@@ -1,0 +1,47 @@
+# Bug 1911: keys expire early after a voter's restart
+
+**Open.** Found by a model that tested reads. Release 0.3.0 has it too.
+
+**How it showed.** Real nodes with default settings were restarted beside pauses and one-way cuts, on overloaded cores, at round trips of 100 to 140 ms.
+In two runs, 8 reads missed a key up to 40 ms before its `PXAT` deadline, and 11 returned one 11 to 17 ms after it. A run without restarts had neither. Two runs of 0.3.0 had only late reads.
+The checker is sound, by reading: a key's deadlines only rise, it takes the time after a missing reply and before a request that returned a value, and all processes share one wall clock.
+
+## The cause of early expiry
+
+Steps 1 to 3 are **shown in virtual time**. That the real runs took this course is **by reading**, since they did not record the nodes' clocks.
+It fits them: each early read came within 5 s of the return of a voter that can be the sequencer, and its version is 0.4 to 0.6 s before the deadline, as that of a rewrite is.
+
+1. A restarted voter takes the shard's time from its peers' packets, so it lags by one link delay. `WallClockQuorum` steps that away once a link is measured, but waits only 2 s for it. Pauses, cuts and jitter can delay the measurement for longer. The lag then shrinks by 0.5 ms a second.
+2. With a lag of over 20 ms, that voter takes its own lag for the whole shard's. If it is the sequencer, it makes deadlines final by rewrites, and stores the lag as a negative `finalLeadMillis`.
+3. The other voters do not lag, so they expire those rows early by that much.
+
+**The script.** In a `ScriptedShard` with round trips of 100, 140 and 120 ms, voter 1 is down for 5 s. For the next 3 s, the links to it alternate between 0 and 5 ms of extra delay every 150 ms.
+Two seconds later, a key is written with a deadline 2 s ahead, and every voter reads it each millisecond. Times are relative to the deadline; each row is one run.
+
+| Build and case | Lag of voter 1 | First "missing" at voters 0, 1 and 2 | Last read of the value at voter 1 |
+|---|---|---|---|
+| 70c3a2ea, no extra delay | 0 | 3, 2, 2 ms | -3 ms |
+| 70c3a2ea | 48 ms | -46, 1, -40 ms | -3 ms |
+| 91660b89 | 48 ms | -46, 1, -40 ms | -3 ms |
+| 0.3.0 | 48 ms | -43, 6, -33 ms | -51 ms |
+| 70c3a2ea with the first fix below | 0 | 2, 2, 3 ms | -3 ms |
+
+So the commits after 91660b89 did not cause it. A key that was written 33 s later still expired 29 ms early.
+Restarting voter 0 or 2 instead expired nothing early; that voter's reads waited up to 59 ms past the deadline. At round trips of 12, 70 and 62 ms, the script left no lag.
+
+**One part is new since 0.3.0.** Voter 1 returned the value for 43 ms after voter 0 had reported it missing, which breaks EX4. The rewrite became visible there 50 ms later than at voter 0.
+By reading, [the expiry bound](expiry-design.md) covers the older row meanwhile, and so gives it a lead of 0, while the rewrite has -48 ms. In 0.3.0, those reads waited.
+
+## Late expiry
+
+**By reading only**; the script showed no late value. `DeadlineClock` treats a lag of up to 20 ms as none, and `ExpiryClock` corrects a lagging copy only by peers whose link is measured. All late reads were within those 20 ms.
+
+## The fixes to try
+
+- **Remove the lag once a link is measured.** `Peer.followShardTime` already steps to a peer's measured time while the shard leads the wall clocks. Let it do so also while the local time is over 4 ms behind the target.
+  A trial removed the lag after each single restart. After three restarts in turn, one voter still lagged by 39 ms, and no key expired early.
+  It steps the time of a serving voter, also when most wall clocks have stepped forward, and neither the tests nor any seed ran with it. So it is not in the product.
+- **Store the shard's lead, and not the sequencer's.** The first fix leaves the time until a link is measured. `BatchEvaluator.finalizeDeadlineThrough` should take the lead from the time that W voters have reached. Not tried.
+  Raising a negative lead to 0 would be wrong: the whole shard lags after the wall clocks step forward.
+
+**Test.** None yet. The script belongs in `CorrectedClockExpiryTest`.
