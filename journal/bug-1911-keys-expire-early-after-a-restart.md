@@ -44,4 +44,4 @@ By reading, [the expiry bound](expiry-design.md) covers the older row meanwhile,
 - **Store the shard's lead, and not the sequencer's.** The first fix leaves the time until a link is measured. `BatchEvaluator.finalizeDeadlineThrough` should take the lead from the time that W voters have reached. Not tried.
   Raising a negative lead to 0 would be wrong: the whole shard lags after the wall clocks step forward.
 
-**Test.** None yet. The script belongs in `CorrectedClockExpiryTest`.
+**Test.** `CorrectedClockExpiryTest.knownIssueRestartOnJitteryLinksExpiresAKeyEarly`, an expected failure. Late expiry has none.

@@ -8,7 +8,7 @@
 | Found and mostly fixed | [1900](bug-1900-stall-collapses-a-shard.md), the collapse of a shard |
 | Found and fixed | [1910](bug-1910-fallback-read-waits-for-a-shared-miss.md), which a fix had caused; [1930](bug-1930-forced-init-needs-every-read-replica.md) |
 | Improved | [850 and 1401](plain-reads-beside-stalls.md), [1461](bug-1461-rebuild-overloads-its-shard.md), [1462](bug-1462-disk-queue-ignores-deadlines.md) |
-| Found and open | [1911](bug-1911-keys-expire-early-after-a-restart.md), a wrong answer; [1901](where-the-time-goes.md#bug-1901-a-starved-client-fails-reads); [1931](bug-1931-slow-reader-slows-a-rebuild.md) and [1932](bug-1932-pipeline-fails-during-a-cache-fill.md), which fixes caused. None has an expected failure yet. |
+| Found and open | [1911](bug-1911-keys-expire-early-after-a-restart.md), a wrong answer; [1901](where-the-time-goes.md#bug-1901-a-starved-client-fails-reads); [1931](bug-1931-slow-reader-slows-a-rebuild.md) and [1932](bug-1932-pipeline-fails-during-a-cache-fill.md), which fixes caused. Only the first has an expected failure. |
 | Tried and undone | An idle policy for compactions; a floor of the stream's rate; later hedges on a slow client; a limit on the share of congestion reports |
 
 ## Independent tests

@@ -333,7 +333,7 @@ Five testers, all models that wrote none of these changes, read the diffs of the
 
 ## The work on the tail at full size (from `91660b89`)
 
-A tester, a model that wrote none of them, read every changed test up to `8b29185b`. Later commits only add tests.
+A tester, a model that wrote none of them, read every changed test up to `8b29185b`. Later commits only add tests, among them expected failures for what stays of 850 and 1401.
 
 | Change | Verdict |
 | --- | --- |

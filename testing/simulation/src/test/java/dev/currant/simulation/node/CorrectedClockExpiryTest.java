@@ -125,6 +125,35 @@ class CorrectedClockExpiryTest {
     assertThat(hasValue(shard, /* timeoutMillis= */ 10)).isEqualTo(expectsValue);
   }
 
+  /** Known issue: see journal/bug-1911-keys-expire-early-after-a-restart.md. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "5, false"})
+  void knownIssueRestartOnJitteryLinksExpiresAKeyEarly(long jitterMillis, boolean expectsValue) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(100, 140, 120);
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(3000);
+    writeValue(shard, createTtlOptions(600_000));
+    shard.runFor(2000);
+    shard.killNode(1, /* downMillis= */ 5000);
+    shard.runFor(4900);
+    for (int index = 0; index < 20; index++) {
+      long delayNanos = index % 2 * jitterMillis * MILLISECOND;
+      shard.changeLinksTo(1, link -> link.extraDelayNanos = delayNanos);
+      shard.runFor(150);
+    }
+    shard.changeLinksTo(1, link -> link.extraDelayNanos = 0);
+    shard.runUntilServing();
+    shard.runFor(2000);
+    long deadlineMillis = getTrueMillis(shard) + 2000;
+    RequestOptions options = new RequestOptions();
+    options.attributes = options.attributes.withDeadline(deadlineMillis);
+    writeValue(shard, options);
+    shard.runFor(deadlineMillis - 25 - getTrueMillis(shard));
+
+    assertThat(hasValue(shard, /* timeoutMillis= */ 10)).isEqualTo(expectsValue);
+  }
+
   /**
    * Bug 1302. Voter 0 restarts, and reaches only voter 1. With clocks over 5 s apart, it would not
    * serve.
