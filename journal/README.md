@@ -183,6 +183,9 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [`restore --shard` listed intact keys](bug-2063-restore-lists-intact-keys.md)
 - [An import stopped at a finalization](bug-1805-import-fails-at-finalization.md)
 - [A malformed hash failed its batch](bug-2200-malformed-hash-fails-its-batch.md)
+- [Promises that fixes had narrowed](narrowed-promises.md)
+- [`cluster_state` hid isolated voters](bug-2400-cluster-state-hides-isolated-voters.md)
+- [A name with `@shard` changed `DBSIZE`](bug-2401-shard-name-changes-dbsize.md)
 - [The tools after an erased shard](bug-2040-tools-after-an-erasure.md)
 - [A `FALLBACK` session went backwards](bug-2022-fallback-session-goes-backwards.md)
 - [Adding a user broke the tools](bug-2062-secrets-breaks-tools-without-tls.md)

@@ -14,7 +14,7 @@ With a disk that serves 623 rows/s and 935 reads/s offered at a deadline of 200 
 | Cold copies forwarded their plain reads to each other. | A node forwards by choice only [while it is degraded and another is ready](bug-1461-rebuild-overloads-its-shard.md). |
 | `cluster status --check` passed during the fill, so a rolling restart could leave every cache cold. | It fails while a node reports `cache_warming`. |
 
-When all copies are cold, all report `DEGRADED` and serve their own regions. `CLUSTER INFO` then said `cluster_state:fail`, at which ioredis does not connect. It now says `ok` while W voters serve.
+When all copies are cold, all report `DEGRADED` and serve their own regions. `CLUSTER INFO` then said `cluster_state:fail`, at which ioredis does not connect. It now counts a cold copy as ready ([bug 2400](bug-2400-cluster-state-hides-isolated-voters.md)).
 
 ## Options that were not built
 

@@ -10,4 +10,6 @@ The alternative was to report each shard's Unix time in `HEALTH`. That needs no 
 
 **Cost.** One argument on forwarded `TTL` commands. An earlier release refuses the option, so the fix applies from feature level 3 on.
 
-**Test.** `DeadlineReplyTest`.
+**What stays.** Below level 3, the reply is still wrong by the forwarder's error. A node of 0.3.0 can state the remaining time only in its reply to a forwarded `PTTL`, which has no version, so the forwarder could not order it among the connection's other reads of the key. That was rejected by reasoning.
+
+**Test.** `DeadlineReplyTest`, which has the remainder as an expected failure.

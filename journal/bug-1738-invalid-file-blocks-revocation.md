@@ -15,7 +15,7 @@ Applying only removals was the first idea. But an overwritten cluster secret wou
 | `FILE.rotation` | The previous values, unless `FILE` has a new one |
 | Two files with one secret | Each its previous value, so a copy grants nothing |
 
-**The promise changed.** With an invalid file, a node had kept "all previous secrets and users". It now keeps those of that file.
+**The promise changed.** With an invalid file, a node had kept "all previous secrets and users". It now keeps those of that file, which is listed as a known issue: see [the decision](narrowed-promises.md#invalid-secret-files).
 
 **Test.** `PartialReloadTest`. Ten of its eleven cases failed before; the other checks that a copied secret still grants nothing.
 

@@ -15,6 +15,6 @@ So an isolated node probes its region's copies of up to three shards, four times
 
 A refusal must differ from silence. Otherwise, restarting one of two nodes in an isolated region would remove the other from service.
 The rule is still wrong after a double fault: in an isolated region whose other surveyed hosts are all powered off, the survivor says `LOADING` (bug 1749).
-No rule at the node can fix that. It receives exactly the same packets as a node whose own links to its peers have failed, which must say `LOADING`.
+No rule at the node can fix that. It receives exactly the same packets as a node whose own links to its peers have failed, which must say `LOADING`. `IsolationTest` has it as an expected failure.
 
 `/ready` keeps its meaning, since a balancer across regions needs it. `/ping` gives the new verdict over HTTP. `cluster status` shows such a node as `serving`, as before.

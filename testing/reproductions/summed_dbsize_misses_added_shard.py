@@ -1,6 +1,6 @@
 """Bug 394: a client that sums DBSIZE over the shards that it knows misses the keys of an added shard.
 
---control leaves out the growth. With --named, the client's name ends in @shard.
+--control leaves out the growth. With --named, the client's name ends in @sum@shard.
 """
 import sys
 
@@ -12,7 +12,7 @@ KEY_COUNT = 100
 def run_trials(cluster, is_control):
     connection = cluster.connect_node("a0")
     if "--named" in sys.argv[3:]:
-        execute_until_success(connection, "CLIENT", "SETNAME", "counter@shard")
+        execute_until_success(connection, "CLIENT", "SETNAME", "counter@sum@shard")
     for index in range(KEY_COUNT):
         execute_until_success(connection, "SET", f"item:{index}", index)
     if not is_control:

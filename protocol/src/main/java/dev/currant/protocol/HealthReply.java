@@ -9,13 +9,20 @@ import java.util.regex.Pattern;
  * @param shardClock present if the command named the cluster
  * @param topologyVersion present if it also gave its own
  * @param moving whether the shard has a slot move; reported only with {@code topologyVersion}
+ * @param coldCache whether the node is {@code DEGRADED} only because its row cache is filling;
+ *     reported only to a tagged command without a topology version, as from another node
  */
 public record HealthReply(
-    HealthState state, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
+    HealthState state,
+    OptionalLong shardClock,
+    OptionalLong topologyVersion,
+    boolean moving,
+    boolean coldCache) {
   /** The tag of the unrequested reply that gives a later version to a client that sent its own. */
   public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
 
   private static final String MOVING_SUFFIX = " MOVING";
+  private static final String COLD_CACHE_FIELD = " cache=cold";
   private static final Pattern OPTIONAL_FIELD = Pattern.compile(" [^ =]+=[^ ]*");
 
   /**
@@ -31,14 +38,16 @@ public record HealthReply(
         parseState(words[0]),
         parseWord(words, 1),
         parseWord(words, 2),
-        knownText.endsWith(MOVING_SUFFIX));
+        knownText.endsWith(MOVING_SUFFIX),
+        text.contains(COLD_CACHE_FIELD));
   }
 
   public String formatText() {
     return state.name()
         + formatWord(shardClock)
         + formatWord(topologyVersion)
-        + (moving ? MOVING_SUFFIX : "");
+        + (moving ? MOVING_SUFFIX : "")
+        + (coldCache ? COLD_CACHE_FIELD : "");
   }
 
   /** A later release may add a state, in which the node serves too. */

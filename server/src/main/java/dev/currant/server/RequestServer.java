@@ -179,7 +179,8 @@ public final class RequestServer {
     NodeConfig config = services.config();
     ClientRedirector redirector = services.redirector();
     // A degraded copy still answers, whereas this node's port is about to close.
-    for (NodeHealth health : List.of(NodeHealth.HEALTHY, NodeHealth.DEGRADED)) {
+    for (NodeHealth health :
+        List.of(NodeHealth.HEALTHY, NodeHealth.COLD_CACHE, NodeHealth.DEGRADED)) {
       for (Topology.Node copy : config.getTopology().listMembers(config.getNode().shard())) {
         if (healthById.get(copy.id()) == health && !copy.equals(config.getNode())) {
           redirector.startRedirects(

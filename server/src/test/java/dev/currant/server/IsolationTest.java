@@ -37,6 +37,25 @@ final class IsolationTest {
     }
   }
 
+  /** An expected failure of bug 1749: the region is cut off, so the reply should be PONG. */
+  @Test
+  void knownIssuePingFailsInAnIsolatedRegionWhoseOtherHostIsSilent(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a", "b", "c"), 2, Map.of("io_threads", "1"))
+                .startAllNodes();
+        TestClient client = cluster.connectTo("a0");
+        ServerSocket silentNode = new ServerSocket()) {
+      cluster.stopNode("a1");
+      silentNode.setReuseAddress(true);
+      silentNode.bind(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getPort("a1")));
+      List.of("b0", "c0", "b1", "c1").forEach(cluster::stopNode);
+
+      awaitReply(client, "a1 is silent", "-LOADING " + NodeServices.ISOLATION_REASON);
+    }
+  }
+
   private static void awaitReply(TestClient client, String situation, String expectedReply)
       throws Exception {
     TestCluster.waitUntil(

@@ -84,6 +84,19 @@ class LostWritesTest {
     assertThat(readChanges(laterCursor)).isInstanceOf(List.class);
   }
 
+  /** An expected failure: see journal/narrowed-promises.md. Voter b0 has every write. */
+  @Test
+  void knownIssueChangesCursorExpiresAtARecoveryThatLosesNoWrite() throws Exception {
+    String cursor = (String) TestClient.castList(readChanges("NOW")).getFirst();
+    List.of("a0", "c0").forEach(cluster::stopNode);
+    DurableFiles.deleteDirectory(directory.resolve("a0"));
+    cluster.startNode("a0");
+    forceRecovery("a0");
+    writeValue("a0", "later");
+
+    assertThat(readChanges(cursor)).asString().contains("the cursor has expired");
+  }
+
   /** Bug 724. The erased shard's clock was ahead of the wall clocks by {@code leadSeconds}. */
   @ParameterizedTest
   @CsvSource({"0, false", "3600, false", "3600, true"})

@@ -542,6 +542,19 @@ final class MissedMoveTest {
     }
   }
 
+  /** An expected failure: see journal/narrowed-promises.md. No slot has ever moved. */
+  @Test
+  void knownIssueForcedRecoveryNeedsAnotherShard() throws Exception {
+    startCluster(THREE_REGIONS);
+    List.of("a1", "b1", "c1", "c0").forEach(cluster::stopNode);
+    wipeNode("a0");
+    cluster.enableTopologySync();
+    cluster.startNode("a0");
+    waitUntil("one peer is missing", () -> getText("a0", "PING").contains("1 of 2 peers"));
+
+    assertThat(getText("a0", "FORCERECOVERY")).startsWith("-UNAVAILABLE").contains("shards [1]");
+  }
+
   @Test
   void forcedRecoveryCanIgnoreTheMovesOfAnUnreachableShard() throws Exception {
     startCluster(THREE_REGIONS);

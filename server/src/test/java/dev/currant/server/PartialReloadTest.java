@@ -99,6 +99,17 @@ final class PartialReloadTest {
         .doesNotContainAnyElementsOf(secrets);
   }
 
+  /** An expected failure: see journal/narrowed-promises.md. The node should keep all its users. */
+  @Test
+  void knownIssueValidFileAppliesBesideAnInvalidOne() throws IOException {
+    Login removed = readLogin("removed");
+    writeFile("admin.password", "short");
+
+    writeFile("users.conf", USERS.replace("removed read-only\n", ""));
+
+    assertThat(isAccepted(removed)).isFalse();
+  }
+
   @Test
   void copiedSecretGrantsNothingNew() throws IOException {
     Login kept = readLogin("kept");

@@ -38,6 +38,9 @@ final class KeyCommands {
   /** Marks a client that scans every node itself. See journal/stock-clients.md. */
   private static final String SHARD_SCAN_NAME_SUFFIX = "@shard";
 
+  /** Marks such a client that also sums the nodes' key counts, with a slot map of any age. */
+  private static final String SUMMED_COUNT_NAME_SUFFIX = "@sum" + SHARD_SCAN_NAME_SUFFIX;
+
   private final Arguments arguments;
   private final RespWriter writer;
   private final RequestSettings settings;
@@ -117,7 +120,7 @@ final class KeyCommands {
         }
         optionParser.parseOptions(session, 1, false);
         if (!settings.tagged
-            && scansOwnShardOnly(session)
+            && sumsKeyCounts(session)
             && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4)
             && topology.get().resharding().appliedStep() > 0) {
           return new SlotCountRequest(
@@ -264,6 +267,10 @@ final class KeyCommands {
                 false,
                 false,
                 ownShardOnly));
+  }
+
+  private static boolean sumsKeyCounts(ClientSession session) {
+    return session.name != null && session.name.endsWith(SUMMED_COUNT_NAME_SUFFIX);
   }
 
   private static boolean scansOwnShardOnly(ClientSession session) {

@@ -90,12 +90,14 @@ final class NodeCommands {
         namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
     HealthState healthyState =
         instance.replica().hasSlowWrites() ? HealthState.SLOW_WRITES : HealthState.READY;
+    NodeHealth health = services.reportHealth();
     writer.writeStatus(
         new HealthReply(
-                services.reportHealth() == NodeHealth.HEALTHY ? healthyState : HealthState.DEGRADED,
+                health == NodeHealth.HEALTHY ? healthyState : HealthState.DEGRADED,
                 shardClock,
                 topologyVersion,
-                topologyVersion.isPresent() && services.forwarder().getRouting().hasOwnMove())
+                topologyVersion.isPresent() && services.forwarder().getRouting().hasOwnMove(),
+                health == NodeHealth.COLD_CACHE && tagged && arguments.getCount() == 2)
             .formatText());
   }
 

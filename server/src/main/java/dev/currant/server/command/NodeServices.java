@@ -95,6 +95,9 @@ public record NodeServices(
       return NodeHealth.HEALTHY;
     }
     handbackFence.recordAbsence(clock().getMonotonicNanos());
+    if (isCurrent()) {
+      return NodeHealth.COLD_CACHE;
+    }
     ReplicaInstance instance = supervisor.getInstance();
     return instance != null && instance.isServing() ? NodeHealth.DEGRADED : NodeHealth.DOWN;
   }

@@ -29,7 +29,6 @@ final class SlotDiscovery {
 
   private final Topology topology;
   private final Node localNode;
-  private final int writeQuorum;
   private final Map<String, NodeHealth> healthById;
 
   /** Each shard's copies in this region, the primary first. */
@@ -39,7 +38,6 @@ final class SlotDiscovery {
   SlotDiscovery(NodeConfig config, Map<String, NodeHealth> healthById) {
     this.topology = config.getTopology();
     this.localNode = config.getNode();
-    this.writeQuorum = config.getReplicaConfig().writeQuorum();
     this.healthById = healthById;
     Set<Integer> localShards =
         topology.listAllNodes().stream()
@@ -126,15 +124,14 @@ final class SlotDiscovery {
   }
 
   /**
-   * A node forwards around any fault of a shard that has a healthy copy. One whose voters are all
-   * degraded is slow but answers, and clients such as ioredis would not connect if it had failed.
+   * A node forwards around any fault of a shard that has a ready copy. One with a cold cache
+   * counts, since it answers, and clients such as ioredis do not connect to a cluster that has
+   * failed.
    */
   private boolean isAvailable(List<Node> members) {
-    return members.stream().anyMatch(node -> getHealth(node) == NodeHealth.HEALTHY)
-        || members.stream()
-                .filter(node -> !node.isReadReplica() && getHealth(node) != NodeHealth.DOWN)
-                .count()
-            >= writeQuorum;
+    return members.stream()
+        .map(this::getHealth)
+        .anyMatch(health -> health == NodeHealth.HEALTHY || health == NodeHealth.COLD_CACHE);
   }
 
   void writeInfo(RespWriter writer) {

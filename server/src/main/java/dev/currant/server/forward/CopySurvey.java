@@ -83,7 +83,7 @@ public final class CopySurvey {
     return switch (link.nodeHealth) {
       case null -> HealthState.READY;
       case HEALTHY -> link.hasSlowWrites() ? HealthState.SLOW_WRITES : HealthState.READY;
-      case DEGRADED -> HealthState.DEGRADED;
+      case COLD_CACHE, DEGRADED -> HealthState.DEGRADED;
       case DOWN -> HealthState.LOADING;
     };
   }

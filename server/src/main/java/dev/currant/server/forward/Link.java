@@ -132,6 +132,7 @@ final class Link implements Target {
   private boolean isTimingOut;
 
   private boolean hasTimedOut;
+  private boolean hasColdCache;
 
   /** The signature by which the target knows this node on the current connection. */
   private String sentSignatureHex = "";
@@ -231,7 +232,10 @@ final class Link implements Target {
     if (!detector.isServing()) {
       return NodeHealth.DOWN;
     }
-    return detector.isDegraded() ? NodeHealth.DEGRADED : NodeHealth.HEALTHY;
+    if (!detector.isDegraded()) {
+      return NodeHealth.HEALTHY;
+    }
+    return hasColdCache ? NodeHealth.COLD_CACHE : NodeHealth.DEGRADED;
   }
 
   /** Returns whether the target neither replies nor refuses connections, also across reconnects. */
@@ -490,6 +494,7 @@ final class Link implements Target {
       hasTimedOut = false;
       HealthState state = report == null ? HealthState.LOADING : report.state();
       reportNanos = nowNanos;
+      hasColdCache = report != null && report.coldCache();
       boolean wasServing = detector.isServing();
       detector.recordProbeReply(nowNanos, state);
       long queuedNanos = queueDetector.recordProbe(nowNanos - probeSentNanos, getRoundTripNanos());

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class SlotDiscoveryTest {
   @ParameterizedTest
-  @CsvSource({"DEGRADED, ok", "DOWN, fail"})
-  void shardOfDegradedVotersFailsOnlyWithoutAWriteQuorum(
+  @CsvSource({"COLD_CACHE, ok", "DEGRADED, fail", "DOWN, fail"})
+  void shardFailsWithoutAReadyCopy(
       NodeHealth peerHealth, String expectedState, @TempDir Path directory) throws Exception {
     RespWriter writer = new RespWriter();
     try (TestCluster layout = new TestCluster(directory, List.of("a", "b", "c"), 1, Map.of())) {

@@ -211,6 +211,24 @@ class ExpiryInstantTest {
     assertThat(shard.awaitSuccess(startCreation(1)).isApplied()).isFalse();
   }
 
+  /** An expected failure: see journal/narrowed-promises.md. The read should return the value. */
+  @Test
+  void knownIssueOneWrongClockFailsAReadAfterTwoVotersStartTogether() {
+    shard = new ScriptedShard(scenario);
+    shard.getNode(0).getClock().stepWallClock(4 * SECOND);
+    shard.killNode(2, /* downMillis= */ 60_000);
+    shard.killNode(0, /* downMillis= */ 6000);
+    shard.killNode(1, /* downMillis= */ 6000);
+    runFor(12_000);
+    writeKey(6000);
+    runFor(2500);
+
+    var read = new ScriptedCounter(shard).startPlainRead(1);
+    shard.runUntil(read::isDone);
+
+    assertThat(read.exceptionNow()).hasMessageStartingWith("DEADLINE");
+  }
+
   /** Bug 1302. Only the wall clock of voter 0 has passed the new deadline. */
   @Test
   void absoluteDeadlineThatOneWrongClockHasPassedDeletesNoKey() {

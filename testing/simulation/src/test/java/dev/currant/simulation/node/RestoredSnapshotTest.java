@@ -68,6 +68,35 @@ class RestoredSnapshotTest {
     shard.runUntilServing();
   }
 
+  /**
+   * An expected failure: see journal/narrowed-promises.md. No disk is old, so voter 2 could serve.
+   */
+  @Test
+  void knownIssueRestartAfterACrashWaitsBesideAPeerThatPausedAlone() {
+    shard.killNode(1, 60_000);
+    shard.pauseReplicaThread(0, 6000);
+    shard.runFor(5000);
+    shard.killNode(2, 2000);
+
+    shard.runFor(15_000);
+
+    assertRestartedVoterWaits();
+  }
+
+  /** An expected failure of bug 1747. No disk is old, so voter 2 could serve. */
+  @Test
+  void knownIssueRestartWaitsAfterAStepOfTheWallClocksDuringAnOutage() {
+    shard.killNode(1, 60_000);
+    shard.getNode(0).getClock().stepWallClock(6 * SECOND);
+    shard.getNode(2).getClock().stepWallClock(6 * SECOND);
+    shard.runFor(5000);
+    shard.killNode(2, 100);
+
+    shard.runFor(15_000);
+
+    assertRestartedVoterWaits();
+  }
+
   @Test
   void pauseIsForgottenOnceAWriteQuorumHasAnswered() {
     shard.killNode(1, 20_000);

@@ -8,6 +8,7 @@ import dev.currant.core.spi.FeatureLevel;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,8 +22,23 @@ final class DeadlineReplyTest {
   @ParameterizedTest
   @ValueSource(longs = {HOUR, -HOUR})
   void forwardedTtlFollowsTheClockOfTheKeysShard(long errorNanos) {
+    List<Long> ttls = fetchForwardedTtls(FeatureLevel.RELEASE_0_4, errorNanos);
+
+    assertThat(ttls.getFirst()).isEqualTo(599);
+    assertThat(ttls.getLast()).isBetween(598_900L, 599_100L);
+  }
+
+  /** An expected failure of bug 1522: the reply should be 599 s. */
+  @Test
+  void knownIssueForwardedTtlFollowsTheForwardersClockUntilTheUpgradeIsFinalized() {
+    assertThat(fetchForwardedTtls(FeatureLevel.RELEASE_0_3, -HOUR).getFirst()).isGreaterThan(3600);
+  }
+
+  /** Returns the replies to TTL and PTTL, one second after a key got a TTL of 600 s. */
+  private static List<Long> fetchForwardedTtls(int featureLevel, long errorNanos) {
     Scenario replicas = new Scenario(1, 3, 2);
     replicas.setRoundTripsMillis(10, 10, 10);
+    replicas.initialFeatureLevel = featureLevel;
     try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
       servers.runUntilMillis(2000);
       servers
@@ -41,8 +57,7 @@ final class DeadlineReplyTest {
       CompletableFuture<RespValue> millis = servers.sendCommand(connection, "PTTL", key);
       servers.runUntilMillis(3500);
 
-      assertThat(seconds.resultNow().parseNumber()).isEqualTo(599);
-      assertThat(millis.resultNow().parseNumber()).isBetween(598_900L, 599_100L);
+      return List.of(seconds.resultNow().parseNumber(), millis.resultNow().parseNumber());
     }
   }
 

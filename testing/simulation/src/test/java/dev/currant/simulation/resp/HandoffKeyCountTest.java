@@ -62,20 +62,23 @@ final class HandoffKeyCountTest {
 
   /**
    * Bug 394: a client with the old slot map asks only shard 0. Bug 2221: before the upgrade is
-   * finalized, each shard counts its own keys, as a node of 0.3.0 does.
+   * finalized, each shard counts its own keys, as a node of 0.3.0 does. Bug 2401: so it does for a
+   * client that only limits its scans.
    */
   @ParameterizedTest
   @CsvSource({
-    "ADDED_SHARD, 2, 0, 1, true",
-    "TWO_SHARDS, 1, 1, 0, true",
-    "ADDED_SHARD, 2, 0, 1, false"
+    "ADDED_SHARD, 2, 0, 1, true, counter@sum@shard",
+    "TWO_SHARDS, 1, 1, 0, true, counter@sum@shard",
+    "ADDED_SHARD, 2, 0, 1, false, counter@sum@shard",
+    "ADDED_SHARD, 2, 0, 1, true, indexer@shard"
   })
   void clusterClientSumsAllKeysWithAnySlotMap(
       ServerScenario.Layout layout,
       int epoch,
       int sourceIndex,
       int destinationIndex,
-      boolean isFinalized) {
+      boolean isFinalized,
+      String clientName) {
     ServerScenario scenario = new ServerScenario(new Scenario(1, 3, 2));
     scenario.layout = layout;
     scenario.replicas.initialFeatureLevel =
@@ -89,7 +92,7 @@ final class HandoffKeyCountTest {
       servers.runUntilMillis(nowMillis);
       List<RespConnection> connections = List.of(servers.connectTo(0, 0), servers.connectTo(1, 0));
       for (RespConnection connection : connections) {
-        var _ = servers.sendCommand(connection, "CLIENT", "SETNAME", "counter@shard");
+        var _ = servers.sendCommand(connection, "CLIENT", "SETNAME", clientName);
       }
       List<String> keys = new ArrayList<>(servers.listKeys(0));
       keys.addAll(servers.listKeys(1));
@@ -100,7 +103,7 @@ final class HandoffKeyCountTest {
       servers.runUntilMillis(nowMillis);
       assertThat(servers.cluster.getReplicas().getCompletedMoveCount()).isOne();
 
-      int secondCount = isFinalized ? 0 : servers.listKeys(1).size();
+      int secondCount = isFinalized && clientName.contains("@sum") ? 0 : servers.listKeys(1).size();
       assertThat(connections.stream().map(each -> runCommand(servers, each, "DBSIZE")))
           .containsExactly(
               Integer.toString(keys.size() - secondCount), Integer.toString(secondCount));
