@@ -35,6 +35,8 @@ Nodes forward the command by slot, so a client with an outdated slot map also se
 
 By reasoning. A control row grows by 33 bytes for each loss and slot range, and never shrinks; a cluster without a loss has the same rows as before. An import makes one request per slot range for each segment, in place of one per shard.
 
-## What stays
+## Below feature level 3
 
-Below feature level 3, the gap is as in 0.3.0, whose nodes drop a field that they do not know when they write the next step. `knownIssueLossOfARemovedShardIsMissedBeforeFinalization` shows it. Stopping every import at a shrink would close it, but break what 0.3.0 documents.
+Nodes of 0.3.0 drop a field that they do not know when they write the next step, so the slots have no list. There, every removal now stops an import until it gets `--trust-removed-shards`, and fails an export or a backup. That costs a rerun for each shrink during a job, which 0.3.0 did not need.
+
+`importStopsAtARemovalBeforeFinalization` replaces the expected failure, and `backupFailsAtARemovalBeforeFinalization` fails without the check. With nodes of 0.3.0, the tester's script now ends with exit code 1 of the import.

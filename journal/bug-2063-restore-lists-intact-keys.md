@@ -11,3 +11,6 @@
 **Test.** `ShardRestoreTest.listsNoKeyOfASlotWithoutALoss` fails without it. The tester's script passes. An earlier run of it lost a connection on a loaded machine; that was not traced.
 
 **What stays.** Below feature level 3, or if the destination once had a loss of its own, the list still has intact keys. In the second case, name the erased shard instead, which works after its removal too.
+`ShardRestoreTest.knownIssueIntactKeyIsListedAfterAnEarlierLoss` shows the second case.
+
+Leaving out the slots that name only the earlier loss was rejected. A backup has no time, so the same history results if both shards were erased after it, and those keys then do need a repair. A list that is too long loses no data.

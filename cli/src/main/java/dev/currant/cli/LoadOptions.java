@@ -56,7 +56,7 @@ final class LoadOptions {
   @Option(
       names = "--trust-removed-shards",
       description =
-          "Below feature level 3, resumes although a reshard has removed shards since the interrupted run. Pass it only if none of them was erased or recovered by force in that time.")
+          "Below feature level 3, continues although a reshard has removed shards during the job. Pass it only if none of them was erased or recovered by force in that time.")
   private boolean trustsRemovedShards;
 
   ImportJob openJob(CurrantClient client, String userName, JobInput input)

@@ -127,7 +127,14 @@ final class RestoreCommand implements Callable<Integer> {
           "shard %d lacks rows of the backup too. If it was erased, or got slots from an erased shard, run this command with --shard %1$d"
               .formatted(otherIndex));
     }
-    return summary.undecidedRowCount() > 0 || !summary.otherIncompleteShards().isEmpty()
+    for (int otherIndex : summary.otherUnverifiedShards()) {
+      display.printMessage(
+          "shard %d lacks rows of the backup, but has purged, so clients may have deleted their keys. Only if a reshard gave it slots of shard %d after an erasure, run this command with --shard %1$d"
+              .formatted(otherIndex, index));
+    }
+    return summary.undecidedRowCount() > 0
+            || !summary.otherIncompleteShards().isEmpty()
+            || !summary.otherUnverifiedShards().isEmpty()
         ? LoadOptions.UNDECIDED_ROWS_EXIT_CODE
         : ExitCode.OK;
   }

@@ -6,6 +6,7 @@ import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.JobInput;
 import dev.currant.transfer.JobMarker;
+import dev.currant.transfer.LostJobCheck;
 import dev.currant.transfer.MidLineInputStream;
 import dev.currant.transfer.PeekingRowReader;
 import dev.currant.transfer.ProgressDisplay;
@@ -56,6 +57,12 @@ abstract class TextFileCommand implements Callable<Integer> {
           "How CSV cells are quoted: double (RFC 4180), backslash or none. Default: detected; an ambiguous line stops the run.")
   private @Nullable Quoting quoting;
 
+  @Option(
+      names = "--ignore-lost-jobs",
+      description =
+          "After all shards were erased or recovered by force, records that no earlier interrupted run is left to repeat. Later runs then need no option.")
+  private boolean ignoresLostJobs;
+
   @Mixin LoadOptions load = new LoadOptions();
 
   private long startOffset;
@@ -102,6 +109,13 @@ abstract class TextFileCommand implements Callable<Integer> {
       JobMarker marker =
           new JobMarker(load.findDirectory(), client, connection.getUserName(), jobInput);
       marker.checkJob(job);
+      LostJobCheck lostJobCheck =
+          new LostJobCheck(client, TransferRuntime.SYSTEM, connection.getUserName());
+      if (ignoresLostJobs) {
+        lostJobCheck.ignoreLosses();
+      } else {
+        lostJobCheck.checkJob(job);
+      }
       boolean hasMarker = marker.tryWriteMarker(job);
       Importer.Summary summary = load.loadRows(client, mode, job, peekingReader, display);
       long undecidedRowCount =

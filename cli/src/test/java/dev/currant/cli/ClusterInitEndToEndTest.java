@@ -90,15 +90,21 @@ class ClusterInitEndToEndTest {
     Files.writeString(file, "key,value\nk,1\n");
 
     CommandResult.runCommand("import", file, address, stateOption).assertFailure("--restart");
+    String otherStateOption = "--checkpoint-dir=" + directory.resolve("other-machine");
+    CommandResult.runCommand("import", file, address, otherStateOption)
+        .assertFailure("--ignore-lost-jobs");
 
     assertThat(cluster.requireReply("a", "GET k")).isEqualTo("later");
     CommandResult.runCommand("import", file, address, stateOption, "--restart").assertSuccess();
     assertThat(directory.resolve("state")).isEmptyDirectory();
+    CommandResult.runCommand("import", file, address, stateOption, "--ignore-lost-jobs")
+        .assertSuccess();
+    CommandResult.runCommand("import", file, address, otherStateOption).assertSuccess();
   }
 
-  /** An expected failure of bug 2040: the backfill should lose to the restored row, or fail. */
+  /** Bug 2040. */
   @Test
-  void knownIssueBackfillOfAProgramReplacesARestoredRow() throws IOException {
+  void backfillReplacesARestoredRowOnlyWithTheOption() throws IOException {
     cluster.requireReply("a", "SET {a}key live");
     Path file = directory.resolve("shop.backup");
     String address = "--address=" + cluster.getAddress("a");
@@ -107,9 +113,18 @@ class ClusterInitEndToEndTest {
     runInit("--shard=1", "--force").assertSuccess();
     CommandResult.runCommand("restore", file, address, "--shard=1").assertSuccess();
 
-    cluster.sendRequest("a", "a1", "CSET {a}key dump BACKFILL");
+    for (String nodeId : List.of("a0", "a1")) {
+      assertThat(cluster.sendRequest("a", nodeId, "CSET {a}key dump BACKFILL"))
+          .contains("-ERR", "IGNORELOSSES");
+    }
 
-    assertThat(cluster.sendRequest("a", "a1", "GET {a}key")).isEqualTo("dump");
+    assertThat(cluster.sendRequest("a", "a1", "GET {a}key")).isEqualTo("live");
+    Path dump = Files.writeString(directory.resolve("dump.csv"), "key,value\n{a}key,new\n");
+    String stateOption = "--checkpoint-dir=" + directory.resolve("state");
+    CommandResult.runCommand(
+            "import", dump, address, stateOption, "--backfill", "--purged-keys=write")
+        .assertSuccess();
+    assertThat(cluster.sendRequest("a", "a1", "GET {a}key")).isEqualTo("new");
   }
 
   @Test

@@ -61,6 +61,17 @@ public interface BulkWriter extends AutoCloseable {
   /** As {@link #backfillRow(byte[], byte[])}, with attributes. */
   void backfillRow(byte[] key, byte[] value, KeyAttributes attributes) throws InterruptedException;
 
+  /**
+   * Sends the backfills that follow with {@code IGNORELOSSES}. Without it, a slot that was erased
+   * or recovered by force refuses them with {@code ERR}, since they replace restored rows. Call it
+   * only for a dump that was taken after the last such loss. Nodes of release 0.3.0 refuse the
+   * option.
+   */
+  default void allowBackfillsAfterLoss() {
+    throw new UnsupportedOperationException(
+        getClass() + " does not implement allowBackfillsAfterLoss");
+  }
+
   /** As {@link #writeRow}, but deletes the key. A failure is reported with an empty value. */
   void deleteRow(byte[] key) throws InterruptedException;
 

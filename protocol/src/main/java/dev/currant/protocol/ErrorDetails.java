@@ -27,6 +27,10 @@ public final class ErrorDetails {
   public static final String BACKFILL_AFTER_PURGE =
       "BACKFILL could revive deleted keys, because tombstones were already purged; migrate into a new cluster with purge_tombstones=false";
 
+  /** Follows {@code ERR} in the reply to a write with {@code BACKFILL}. */
+  public static final String BACKFILL_AFTER_LOSS =
+      "BACKFILL could undo writes, deletes and restored rows, because the key's shard was erased or recovered by force; take a new dump, and add IGNORELOSSES";
+
   /** Follows {@code ERR} in the reply to a write with {@code BACKFILL}. Only that row fails. */
   public static final String BACKFILL_AFTER_UPDATE =
       "the row was not loaded, because an atomic update found its key missing; write or delete the key without BACKFILL";

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
 import dev.currant.server.replica.ReplicaInstance;
@@ -154,6 +156,63 @@ class LostWritesTest {
 
     assertThat(readLosses("8192")).containsExactly("16384", expectedLosses);
     assertThat(readLosses("0")).containsExactly("8192", List.of());
+  }
+
+  /** Bug 2040. The key "a" is in shard 1 at first, and "b" is in shard 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyASlotWithALossRefusesBackfills(boolean movesSlots) throws Exception {
+    eraseSecondShard(FeatureLevel.NEWEST);
+    if (movesSlots) {
+      moveAllSlotsToShardZero();
+    }
+
+    assertThat(sendBackfill("CSET a dump")).isEqualTo("-ERR " + ErrorDetails.BACKFILL_AFTER_LOSS);
+    assertThat(sendBackfill("TAG 1 CMSET 1 a dump BULK")).contains("IGNORELOSSES");
+    assertThat(sendBackfill("CSET a dump IGNORELOSSES")).startsWith("[");
+    assertThat(sendBackfill("CSET b dump")).startsWith("[");
+  }
+
+  /** An expected failure of bug 2040: the backfill should be refused. */
+  @Test
+  void knownIssueBackfillAfterAnErasureIsAcceptedBeforeFinalization() throws Exception {
+    eraseSecondShard(FeatureLevel.RELEASE_0_3);
+
+    assertThat(sendBackfill("CSET a dump")).startsWith("[");
+  }
+
+  private void eraseSecondShard(int featureLevel) throws Exception {
+    cluster.close();
+    Path root = directory.resolve("erased");
+    cluster = new TestCluster(root, List.of("b"), 2, Map.of());
+    cluster.setSupportedLevel(featureLevel);
+    cluster.startAllNodes();
+    cluster.stopNode("b1");
+    DurableFiles.deleteDirectory(root.resolve("b1"));
+    cluster.startNode("b1");
+    cluster.forceShard(1);
+    cluster.waitUntilWritable("b1");
+    // Without topology exchanges, the erased node does not learn the feature level.
+    FeatureLevel level = cluster.getNode("b1").getSupervisor().getFeatureLevel();
+    waitUntil("b1 has the level", () -> level.acceptLevel(featureLevel));
+  }
+
+  /**
+   * Repeats {@code command} while it gets {@code UNAVAILABLE}, which means that nothing was done.
+   */
+  private String sendBackfill(String command) throws Exception {
+    String[] reply = {""};
+    try (TestClient client = cluster.connectTo("b0")) {
+      waitUntil(
+          "b0 answers " + command,
+          () -> {
+            reply[0] =
+                String.valueOf(
+                    client.runCommand((command + " BACKFILL DEADLINE 20000").split(" ")));
+            return !reply[0].contains("-UNAVAILABLE");
+          });
+    }
+    return reply[0];
   }
 
   /** Returns the end of the slot range, and its losses. */

@@ -68,8 +68,11 @@ public final class Exporter {
             long cursor = page.nextCursor() == 0 ? ScanPage.END_CURSOR : page.nextCursor();
             bar.progress().stepTo(cursor * Slots.SLOT_COUNT / ScanPage.END_CURSOR);
           });
-      if (check.findsLoss(cluster)) {
-        throw createLossException();
+      if (check.mayHaveLoss(cluster)) {
+        throw check.findsLoss(cluster)
+            ? createLossException()
+            : new IOException(
+                "a reshard has removed a shard meanwhile. Below feature level 3, it cannot be checked for an erasure or a forced recovery, so the output could lack rows. If it had none, run the command again");
       }
       writer.finishFile();
       file.commitFile();

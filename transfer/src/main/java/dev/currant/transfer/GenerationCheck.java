@@ -55,11 +55,10 @@ final class GenerationCheck {
   /**
    * Compares the cluster with the last call.
    *
-   * @param isWithinRun whether that call was at most one segment ago
    * @param trustsRemovedShards whether a removed shard that no history covers counts as intact
    * @throws IllegalStateException if a shard may have lost writes
    */
-  void checkCluster(ClusterReader cluster, boolean isWithinRun, boolean trustsRemovedShards)
+  void checkCluster(ClusterReader cluster, boolean trustsRemovedShards)
       throws IOException, InterruptedException {
     // In this order, the generations cover the time before the first history.
     LossHistory history = cluster.fetchLossHistory();
@@ -72,14 +71,8 @@ final class GenerationCheck {
       advanceTo(generations, /* trustsRemovedShards= */ true);
       return;
     }
-    if (isWithinRun) {
-      advanceWithinRun(generations);
-    } else {
-      advanceTo(generations, trustsRemovedShards);
-    }
-    advanceRemovalStep(
-        cluster.fetchLastRemovalStep(),
-        trustsRemovedShards || (isWithinRun && !formerGenerations.isEmpty()));
+    advanceTo(generations, trustsRemovedShards);
+    advanceRemovalStep(cluster.fetchLastRemovalStep(), trustsRemovedShards);
     if (history != null) {
       knownLosses = history.listLosses();
     }
@@ -96,7 +89,8 @@ final class GenerationCheck {
   boolean mayHaveLoss(ClusterReader cluster) throws IOException, InterruptedException {
     return findsLoss(cluster)
         || (knownLosses == null
-            && !subtractGenerations(currentGenerations, cluster.fetchShardGenerations()).isEmpty());
+            && (!subtractGenerations(currentGenerations, cluster.fetchShardGenerations()).isEmpty()
+                || showsRemoval(cluster.fetchLastRemovalStep())));
   }
 
   /** Returns whether a shard was erased or recovered by force before this check was created. */
@@ -136,22 +130,16 @@ final class GenerationCheck {
    * @throws IllegalStateException if a shard was removed, unless {@code trustsRemovedShards}
    */
   private void advanceRemovalStep(@Nullable Integer newStep, boolean trustsRemovedShards) {
+    if (showsRemoval(newStep) && !trustsRemovedShards) {
+      throw createRemovalException();
+    }
     if (newStep != null) {
-      if (removalStep != null && newStep > removalStep && !trustsRemovedShards) {
-        throw createRemovalException();
-      }
       removalStep = newStep;
     }
   }
 
-  /**
-   * Takes the next list within a run. A shard that was removed since the last one was intact at
-   * most one segment ago.
-   *
-   * @throws IllegalStateException if a shard may have lost writes
-   */
-  void advanceWithinRun(List<String> generations) {
-    advanceTo(generations, /* trustsRemovedShards= */ listUnknown(generations).isEmpty());
+  private boolean showsRemoval(@Nullable Integer newStep) {
+    return newStep != null && removalStep != null && newStep > removalStep;
   }
 
   /**

@@ -57,8 +57,8 @@ public final class Importer {
    * The options of a run.
    *
    * @param maxRowsPerSecond 0 for no limit
-   * @param trustsRemovedShards whether to resume although a reshard has since removed a shard,
-   *     whose generation can no longer be checked below feature level 3
+   * @param trustsRemovedShards whether to continue although a reshard has removed a shard, whose
+   *     generation can no longer be checked below feature level 3
    * @param undecidedKeyListener gets one line for each key whose row may never have been applied
    */
   public record Options(
@@ -185,6 +185,7 @@ public final class Importer {
   /** Returns false if another run has changed the checkpoint since this one read it. */
   private boolean tryAcquireJob(boolean awaitsLeaseEnd) throws IOException, InterruptedException {
     checkStartGenerations();
+    acceptKnownLosses();
     if (!job.tryBeginRun()) {
       return false;
     }
@@ -206,7 +207,7 @@ public final class Importer {
             Objects.requireNonNullElse(checkpoint.formerGenerations(), List.of()),
             checkpoint.removalStep(),
             checkpoint.knownLosses());
-    generationCheck.checkCluster(cluster, /* isWithinRun= */ false, trustsRemovedShards);
+    generationCheck.checkCluster(cluster, trustsRemovedShards);
   }
 
   private void addBoundary(BatchBoundary boundary) {
@@ -281,7 +282,15 @@ public final class Importer {
   }
 
   private void checkGenerations() throws IOException, InterruptedException {
-    generationCheck.checkCluster(cluster, /* isWithinRun= */ true, trustsRemovedShards);
+    generationCheck.checkCluster(cluster, trustsRemovedShards);
+    acceptKnownLosses();
+  }
+
+  /** {@link BackfillCheck#requireWholeHistory} has refused them, unless the operator agreed. */
+  private void acceptKnownLosses() {
+    if (generationCheck.getKnownLosses() != null && generationCheck.hasEarlierLoss()) {
+      sender.allowBackfillsAfterLoss();
+    }
   }
 
   /** Records that no row of the segment was written, so that a rerun need not read their keys. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -29,10 +30,15 @@ final class JobStore {
    */
   private static final int INDEX_COPY_COUNT = 8;
 
-  private static final List<String> INDEX_HASH_TAGS =
+  static final List<Integer> INDEX_SLOTS =
       IntStream.range(0, INDEX_COPY_COUNT)
-          .mapToObj(index -> findHashTag(index * (Slots.SLOT_COUNT / INDEX_COPY_COUNT)))
+          .mapToObj(index -> index * (Slots.SLOT_COUNT / INDEX_COPY_COUNT))
           .toList();
+
+  private static final List<String> INDEX_HASH_TAGS =
+      INDEX_SLOTS.stream().map(JobStore::findHashTag).toList();
+
+  private static final String IGNORED_LOSSES_NAME = "ignored-losses";
 
   private final JsonMapper mapper = new JsonMapper();
   private final TransferRuntime runtime;
@@ -76,6 +82,20 @@ final class JobStore {
     if (successor == null || !getCheckpointName(job).equals(getCheckpointName(successor))) {
       writeRows(List.of(createCheckpointKey(job)), null);
     }
+  }
+
+  /** Returns the generations of {@link #writeIgnoredLosses} that any copy still lists. */
+  List<String> readIgnoredLosses() throws IOException, InterruptedException {
+    return reader.readRowsByQuorum(listCopyKeys(IGNORED_LOSSES_NAME)).stream()
+        .map(ReadResult::getValue)
+        .filter(Objects::nonNull)
+        .flatMap(value -> Stream.of(mapper.readValue(value, String[].class)))
+        .toList();
+  }
+
+  /** Records that the operator has given up the jobs from before these generations. */
+  void writeIgnoredLosses(List<String> generations) throws IOException, InterruptedException {
+    writeRows(listCopyKeys(IGNORED_LOSSES_NAME), mapper.writeValueAsBytes(generations));
   }
 
   private void updateIndexRows(JobInput job, UnaryOperator<Stream<JobInput>> update)
@@ -131,10 +151,11 @@ final class JobStore {
   }
 
   private List<byte[]> listIndexKeys(JobInput job) {
-    return job.listJobNames().stream()
-        .flatMap(
-            name -> INDEX_HASH_TAGS.stream().map(tag -> JobKeys.createKey(namespace + tag + name)))
-        .toList();
+    return job.listJobNames().stream().flatMap(name -> listCopyKeys(name).stream()).toList();
+  }
+
+  private List<byte[]> listCopyKeys(String name) {
+    return INDEX_HASH_TAGS.stream().map(tag -> JobKeys.createKey(namespace + tag + name)).toList();
   }
 
   private static String findHashTag(int slot) {

@@ -24,6 +24,13 @@ record LossHistory(NavigableMap<Integer, List<String>> lossesByFirstSlot) {
     return lossesByFirstSlot.values().stream().flatMap(List::stream).distinct().sorted().toList();
   }
 
+  /** Returns the generations that the losses of {@code slot} began. */
+  List<String> listGenerations(int slot) {
+    return lossesByFirstSlot.floorEntry(slot).getValue().stream()
+        .map(loss -> loss.substring(loss.indexOf(':') + 1))
+        .toList();
+  }
+
   /** Returns the slots that the shard has owned since its last loss, or none if it had no loss. */
   BitSet selectAffectedSlots(int shardIndex) {
     String lastLoss =
@@ -32,6 +39,12 @@ record LossHistory(NavigableMap<Integer, List<String>> lossesByFirstSlot) {
             .max(SHARD_LOSS_ORDER)
             .orElse("");
     return selectSlots(losses -> losses.contains(lastLoss));
+  }
+
+  /** Returns the slots that name any loss of the shard. */
+  BitSet selectEverAffectedSlots(int shardIndex) {
+    return selectSlots(
+        losses -> losses.stream().anyMatch(loss -> loss.startsWith(shardIndex + ":")));
   }
 
   BitSet selectSlots(Predicate<List<String>> predicate) {

@@ -79,6 +79,10 @@ final class RowSender {
     writer.setLease(lease);
   }
 
+  void allowBackfillsAfterLoss() {
+    writer.allowBackfillsAfterLoss();
+  }
+
   /** Settles all rows so far, and then fetches bounds that cover them. */
   void startSegment() throws IOException, InterruptedException {
     flushRows();

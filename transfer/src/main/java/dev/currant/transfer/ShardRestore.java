@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +35,16 @@ public final class ShardRestore {
    * @param undecidedRowCount the rows whose keys were reported
    * @param otherIncompleteShards those that never had a row of the backup, such as one that was
    *     erased too, or got slots from the erased shard below feature level 3
+   * @param otherUnverifiedShards those that may have got slots from the erased shard and lack a row
+   *     of the backup, but have purged, so that a client may have deleted its key
    */
   public record Summary(
       long rowCount,
       long supersededRowCount,
       long skippedRowCount,
       long undecidedRowCount,
-      Set<Integer> otherIncompleteShards) {}
+      Set<Integer> otherIncompleteShards,
+      Set<Integer> otherUnverifiedShards) {}
 
   private final CurrantClient client;
   private final TransferRuntime runtime;
@@ -51,6 +53,9 @@ public final class ShardRestore {
   private final GenerationCheck generationCheck;
   private final BitSet slots = new BitSet();
   private final BitSet sampledSlots = new BitSet();
+
+  /** Those that the shard may have owned after any of its losses. */
+  private final BitSet suspectSlots;
 
   /** One row of each slot of the other shards, without its value. */
   private final List<Row> otherSlotRows = new ArrayList<>();
@@ -75,7 +80,11 @@ public final class ShardRestore {
         .forEach(slots::set);
     generationCheck = GenerationCheck.fetchInitialCheck(cluster);
     LossHistory history = cluster.fetchLossHistory();
-    if (history != null) {
+    if (history == null) {
+      suspectSlots = new BitSet();
+      suspectSlots.set(0, Slots.SLOT_COUNT);
+    } else {
+      suspectSlots = history.selectEverAffectedSlots(shardIndex);
       BitSet lostSlots = history.selectSlots(losses -> !losses.isEmpty());
       if (slots.intersects(lostSlots)) {
         slots.and(lostSlots);
@@ -94,6 +103,9 @@ public final class ShardRestore {
     BulkWriter writer =
         client.createBulkWriter(
             (_, _, _, error) -> hasPurged |= error.getReason() == ErrorReason.BACKFILL_AFTER_PURGE);
+    if (generationCheck.getKnownLosses() != null) {
+      writer.allowBackfillsAfterLoss();
+    }
     Row firstRow = readRow(backup);
     if (firstRow != null) {
       refusePreviousRelease(firstRow);
@@ -136,20 +148,26 @@ public final class ShardRestore {
     if (generationCheck.mayHaveLoss(cluster)) {
       throw new IOException("a shard was erased, recovered by force or removed meanwhile");
     }
+    Set<Integer> incompleteShards = new TreeSet<>();
+    Set<Integer> unverifiedShards = new TreeSet<>();
+    List<KeyState> states = cluster.readKeys(otherSlotRows);
+    for (int index = 0; index < states.size(); index++) {
+      int slot = Slots.computeSlot(otherSlotRows.get(index).key());
+      long version = states.get(index).version();
+      if (version == Versions.NEVER_WRITTEN) {
+        incompleteShards.add(client.getShardIndex(slot));
+      } else if (Versions.isPurgeBound(version) && suspectSlots.get(slot)) {
+        unverifiedShards.add(client.getShardIndex(slot));
+      }
+    }
+    unverifiedShards.removeAll(incompleteShards);
     return new Summary(
         rowCount,
         sender.getSupersededRowCount(),
         sender.getSkippedRowCount(),
         sender.getUndecidedRowCount(),
-        findOtherIncompleteShards());
-  }
-
-  private Set<Integer> findOtherIncompleteShards() throws IOException, InterruptedException {
-    List<KeyState> states = cluster.readKeys(otherSlotRows);
-    return IntStream.range(0, states.size())
-        .filter(index -> states.get(index).version() == Versions.NEVER_WRITTEN)
-        .mapToObj(index -> client.getShardIndex(Slots.computeSlot(otherSlotRows.get(index).key())))
-        .collect(Collectors.toCollection(TreeSet::new));
+        incompleteShards,
+        unverifiedShards);
   }
 
   /** Such a node stores nothing for an update that finds its key missing. */

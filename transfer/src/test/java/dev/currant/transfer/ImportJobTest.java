@@ -321,7 +321,7 @@ class ImportJobTest extends ImportFixture {
   void acceptsAShrinkAndAGrowthOnlyWithTheOption() {
     GenerationCheck check = new GenerationCheck(List.of("1-0-0", "2-0-0"), List.of(), null, null);
     List<String> generations = List.of("1-0-0", "3-0-0");
-    assertThatThrownBy(() -> check.advanceWithinRun(generations))
+    assertThatThrownBy(() -> check.advanceTo(generations, /* trustsRemovedShards= */ false))
         .hasMessageContaining("--trust-removed-shards");
     check.advanceTo(generations, /* trustsRemovedShards= */ true);
     assertThat(check.getCurrentGenerations()).isEqualTo(generations);
@@ -330,10 +330,11 @@ class ImportJobTest extends ImportFixture {
   @Test
   void acceptsAShardThatGetsSlotsAgainUnlessItHasLostWritesSince() {
     GenerationCheck check = new GenerationCheck(List.of("1-1-5", "2-0-0"), List.of(), null, null);
-    check.advanceWithinRun(List.of("2-0-0"));
-    assertThatThrownBy(() -> check.advanceWithinRun(List.of("1-2-9", "2-0-0")))
+    check.advanceTo(List.of("2-0-0"), /* trustsRemovedShards= */ true);
+    assertThatThrownBy(
+            () -> check.advanceTo(List.of("1-2-9", "2-0-0"), /* trustsRemovedShards= */ true))
         .hasMessageContaining("erased");
-    check.advanceWithinRun(List.of("1-1-5", "2-0-0"));
+    check.advanceTo(List.of("1-1-5", "2-0-0"), /* trustsRemovedShards= */ true);
     assertThat(check.getCurrentGenerations()).hasSize(2);
   }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports, backups and backfills beside a shard that is erased. */
 class LostWritesTest extends ImportFixture {
@@ -76,12 +77,35 @@ class LostWritesTest extends ImportFixture {
     assertThat(check.findsLoss(cluster)).isFalse();
   }
 
-  /** An expected failure of bug 2046: below feature level 3, the check should throw. */
+  /** Bug 2046. Below feature level 3, nothing shows whether the removed shard had a loss. */
   @Test
-  void knownIssueLossOfARemovedShardIsMissedBeforeFinalization() {
+  void importStopsAtARemovalBeforeFinalization() throws Exception {
+    ClusterReader cluster = new ClusterReader(client, runtime);
     GenerationCheck check = new GenerationCheck(List.of("1-0-0", "2-0-0"), List.of(), null, null);
 
-    assertThatNoException().isThrownBy(() -> check.advanceWithinRun(List.of("1-0-0")));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> check.checkCluster(cluster, /* trustsRemovedShards= */ false))
+        .withMessageContaining("--trust-removed-shards");
+    check.checkCluster(cluster, /* trustsRemovedShards= */ true);
+  }
+
+  /** Bug 2046. */
+  @Test
+  void backupFailsAtARemovalBeforeFinalization(@TempDir Path directory) {
+    Path file = directory.resolve("shop.backup");
+    ProgressDisplay display = new ProgressDisplay(new PrintWriter(Writer.nullWriter()), false);
+    Exporter.WriterFactory removingFactory =
+        output -> {
+          node.removalStep = 4;
+          return new BackupWriter(output);
+        };
+
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                Exporter.exportRows(client, file, removingFactory, display, runtime.getWallNanos()))
+        .withMessageContaining("has removed a shard");
+    assertThat(file).doesNotExist();
   }
 
   /** Bug 2060. The loss has a clock of {@code lossOffsetSeconds} after the command's start. */
@@ -127,18 +151,42 @@ class LostWritesTest extends ImportFixture {
     assertThat(directory).isEmptyDirectory();
   }
 
-  /** An expected failure of bug 2047: the rerun should stop, although it has no marker. */
-  @Test
-  void knownIssueRerunOnAnotherMachineStartsOver(@TempDir Path directory) throws Exception {
+  /** Bug 2047. The rerun has no marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunOnAnotherMachineStopsUntilTheLossIsIgnored(boolean hasLossHistory) throws Exception {
+    LostJobCheck check = new LostJobCheck(client, runtime, "default");
+    node.scansRows = true;
     interruptAtLastRow("a1", "b1");
-    node.jobRows.clear();
-    node.generation = ERASED_GENERATION;
+    for (String generation : List.of(ERASED_GENERATION, "3-1-9")) {
+      node.jobRows.keySet().removeIf(key -> !key.endsWith("ignored-losses"));
+      node.generation = generation;
+      if (hasLossHistory) {
+        setLosses(List.of("0:" + generation), List.of("0:" + generation));
+      }
+      assertThatIllegalStateException()
+          .isThrownBy(() -> check.checkJob(openJob()))
+          .withMessageContainingAll("--restart", "--ignore-lost-jobs");
+      restarts = true;
+      check.checkJob(openJob());
+      restarts = false;
+      check.ignoreLosses();
+      check.checkJob(openJob());
+    }
+  }
+
+  @Test
+  void firstRunNeedsNoOptionIfNoRecordOrNoLaterWriteCanBeLost() throws Exception {
+    LostJobCheck check = new LostJobCheck(client, runtime, "default");
+    node.scansRows = true;
+    setLosses(EARLIER_LOSS, EARLIER_LOSS);
+    assertThatNoException().as("an empty cluster").isThrownBy(() -> check.checkJob(openJob()));
     node.setValue("a", "later");
-
-    new JobMarker(directory, client, "default", input).checkJob(openJob());
-    importRows("a1", "b1");
-
-    assertThat(node.getValue("a")).isEqualTo("a1");
+    setLosses(List.of(), REMOVED_SHARD_LOSS);
+    assertThatNoException().as("an intact copy").isThrownBy(() -> check.checkJob(openJob()));
+    List<String> firstStart = List.of("0:0000000000000001-199600507-3");
+    setLosses(firstStart, firstStart);
+    assertThatNoException().as("an upgraded shard").isThrownBy(() -> check.checkJob(openJob()));
   }
 
   /** Bug 2045. */

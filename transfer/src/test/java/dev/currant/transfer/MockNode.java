@@ -76,6 +76,9 @@ final class MockNode implements AutoCloseable {
 
   volatile int removalStep;
 
+  /** If false, every scan is empty. */
+  volatile boolean scansRows;
+
   /** The replies to {@code GENERATION LOSSES} by first slot, or null below feature level 3. */
   volatile @Nullable NavigableMap<Integer, List<String>> slotLosses;
 
@@ -279,7 +282,8 @@ final class MockNode implements AutoCloseable {
               : formatBulk(
                   command.contains("REMOVALSTEP") ? Integer.toString(removalStep) : generation);
       case "CSCAN" ->
-          "*3\r\n$1\r\n0\r\n*0\r\n"
+          "*3\r\n$1\r\n0\r\n"
+              + formatScannedRows()
               + formatBulk(createToken(command.get(1).equals("0") ? firstSlotLeadNanos : 0));
       case "CMGET" ->
           "*2\r\n*"
@@ -298,6 +302,15 @@ final class MockNode implements AutoCloseable {
                   : "*2\r\n" + formatShard(0, 0, "a0") + formatShard(1, 16383, "a1"));
       default -> "+PONG\r\n";
     };
+  }
+
+  private String formatScannedRows() {
+    List<String> items =
+        rows.entrySet().stream()
+            .filter(row -> scansRows && row.getValue().value() != null)
+            .map(row -> formatBulk(row.getKey()) + formatBulk(row.getValue().value()))
+            .toList();
+    return "*%d\r\n%s".formatted(2 * items.size(), String.join("", items));
   }
 
   private static boolean isCheckpointKey(String key) {

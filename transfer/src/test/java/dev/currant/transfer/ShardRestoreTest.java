@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bug 1509. The key "\0" is in shard 0, and all others are in shard 1. */
 class ShardRestoreTest extends ImportFixture {
@@ -26,7 +28,8 @@ class ShardRestoreTest extends ImportFixture {
     Set<String> lostValues = new HashSet<>(Set.of("e1"));
     node.outcomes = value -> lostValues.remove(value) ? Outcome.UNKNOWN_LOST : Outcome.COMMITTED;
 
-    assertThat(restoreShard(1)).isEqualTo(new ShardRestore.Summary(5, 2, 0, 1, Set.of(0)));
+    assertThat(restoreShard(1))
+        .isEqualTo(new ShardRestore.Summary(5, 2, 0, 1, Set.of(0), Set.of()));
 
     assertThat(getValues("\0", "a", "b", "c", "d", "e"))
         .containsExactly(null, "a1", "live", null, "+", "e1");
@@ -34,7 +37,7 @@ class ShardRestoreTest extends ImportFixture {
     node.appendValue("a", "+");
     assertThat(restoreShard(1))
         .as("a rerun")
-        .isEqualTo(new ShardRestore.Summary(5, 3, 0, 1, Set.of(0)));
+        .isEqualTo(new ShardRestore.Summary(5, 3, 0, 1, Set.of(0), Set.of()));
     assertThat(node.getValue("a")).isEqualTo("a1+");
   }
 
@@ -103,18 +106,65 @@ class ShardRestoreTest extends ImportFixture {
     setLosses(List.of(), List.of("1:2-1-5"));
     node.appendValue("\0", "\0 old");
 
-    assertThat(restoreShard(0)).isEqualTo(new ShardRestore.Summary(5, 0, 0, 0, Set.of()));
+    assertThat(restoreShard(0)).isEqualTo(new ShardRestore.Summary(5, 0, 0, 0, Set.of(), Set.of()));
   }
 
-  /** An expected failure of bug 2043: below feature level 3, the shard should be named. */
-  @Test
-  void knownIssueAnotherShardThatHasPurgedIsNotNamed() throws Exception {
+  /** Bug 2043. At feature level 3, slot 0 left shard 1 between two of its losses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAnotherShardThatHasPurgedAndLacksARow(boolean hasLossHistory) throws Exception {
     reconnectClient(1);
+    if (hasLossHistory) {
+      setLosses(List.of("1:2-1-5"), List.of("1:3-1-7"));
+    }
     node.purgeKey("unrelated");
     purgedKeyPolicy = PurgedKeyPolicy.WRITE;
 
-    assertThat(restoreShard(1).otherIncompleteShards()).isEmpty();
+    assertThat(restoreShard(1).otherUnverifiedShards()).containsExactly(0);
+    node.setValue("\0", "live");
+    assertThat(restoreShard(1).otherUnverifiedShards()).isEmpty();
+  }
+
+  /**
+   * An expected failure of bug 2043: the shard should be named. Slot 0 left the erased shard below
+   * feature level 3, so its history is empty, as is that of a slot that never moved.
+   */
+  @Test
+  void knownIssueSlotThatMovedBeforeFinalizationIsOmitted() throws Exception {
+    reconnectClient(1);
+    setLosses(List.of(), List.of("1:2-1-5"));
+    node.purgeKey("unrelated");
+    purgedKeyPolicy = PurgedKeyPolicy.WRITE;
+
+    assertThat(restoreShard(1)).isEqualTo(new ShardRestore.Summary(5, 0, 0, 0, Set.of(), Set.of()));
     assertThat(node.getValue("\0")).isNull();
+  }
+
+  /**
+   * An expected failure of bug 2063: no key should be listed. Shard 0 got all slots but the first
+   * from the erased shard, and its own loss is older than the backup.
+   */
+  @Test
+  void knownIssueIntactKeyIsListedAfterAnEarlierLoss() throws Exception {
+    setLosses(List.of("0:1-1-3"), List.of("1:2-1-5", "0:1-1-3"));
+    node.appendValue("\0", "\0 old");
+
+    assertThat(restoreShard(0).undecidedRowCount()).isEqualTo(1);
+  }
+
+  /**
+   * An expected failure of bug 2044: the key "a" should stay missing. A {@code GETDEL} found it
+   * missing on release 0.3.0, which stored nothing, and the shard was upgraded since.
+   */
+  @Test
+  void knownIssueRestoreAfterAnUpgradeRevivesAKey() throws Exception {
+    reconnectClient(1);
+    node.supportsMetadata = false;
+    assertThatThrownBy(() -> restoreShard(1)).hasMessageContaining("--purged-keys=write");
+    node.supportsMetadata = true;
+
+    assertThat(restoreShard(1).undecidedRowCount()).isZero();
+    assertThat(node.getValue("a")).isEqualTo("a1");
   }
 
   /** Bug 2044. */

@@ -51,6 +51,9 @@ public final class RequestOptions {
   /** Whether the write gets a version below that of every write without this option. */
   public boolean backfill;
 
+  /** Whether a backfill may write to a slot that was erased or recovered by force. */
+  public boolean ignoresLosses;
+
   /** What a single write stores besides its value. A batch has attributes for each row. */
   public RowAttributes attributes = RowAttributes.NONE;
 
@@ -175,6 +178,7 @@ public final class RequestOptions {
     copy.awaitsSettledEntries = awaitsSettledEntries;
     copy.bulk = bulk;
     copy.backfill = backfill;
+    copy.ignoresLosses = ignoresLosses;
     copy.attributes = attributes;
     copy.ttlMillis = ttlMillis;
     copy.includesExpiredRows = includesExpiredRows;

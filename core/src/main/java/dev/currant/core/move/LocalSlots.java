@@ -173,6 +173,13 @@ public final class LocalSlots implements SlotAccess {
         .selectSlots(owner -> owner.owned() && owner.purges().bound() > bound);
   }
 
+  /** Returns the owned slots that an earlier owner held after its erasure or forced recovery. */
+  public BitSet selectSlotsWithInheritedLoss() {
+    return view.committed
+        .ownership()
+        .selectSlots(owner -> owner.owned() && !owner.purges().losses().isEmpty());
+  }
+
   /** See {@link SlotManifest#hasHandoffAfter}. */
   public boolean hasHandoffAfter(long clock) {
     return view.manifest.hasHandoffAfter(clock);

@@ -373,6 +373,10 @@ public final class WriteCoordinator {
     } else if (stamp < write.afterClock) {
       write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
     } else if (Versions.isBackfill(payload.getVersion())
+        && !write.ignoresLosses
+        && hasRowInSlotWithLoss(payload)) {
+      write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_LOSS);
+    } else if (Versions.isBackfill(payload.getVersion())
         && (payload.hasRowIn(local.slots.selectSlotsPurgedBeyond(0))
             || !local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
       write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
@@ -380,5 +384,12 @@ public final class WriteCoordinator {
       local.clock.skipStampsThrough(highestStamp);
       commitWait.addWrite(write, payload, nowNanos);
     }
+  }
+
+  /** Always false below feature level 3, where a node may not forward {@code IGNORELOSSES}. */
+  private boolean hasRowInSlotWithLoss(Payload payload) {
+    return local.recordsHandoffLosses()
+        && (local.purgeBound.getState().generation().getLossClock() != 0
+            || payload.hasRowIn(local.slots.selectSlotsWithInheritedLoss()));
   }
 }

@@ -40,6 +40,7 @@ final class WriteRequest {
   final int sizeBytes;
   final boolean bulk;
   final boolean onlyReservesStamps;
+  final boolean ignoresLosses;
   private final boolean backfill;
   private final RowAttributes attributes;
   private final long ttlMillis;
@@ -83,6 +84,7 @@ final class WriteRequest {
     this.bulk = options.bulk || content instanceof Batch;
     this.onlyReservesStamps = content instanceof Stamps;
     this.backfill = options.backfill;
+    this.ignoresLosses = options.ignoresLosses;
     this.attributes = options.attributes;
     this.ttlMillis = options.ttlMillis;
     this.submitNanos = submitNanos;

@@ -54,7 +54,8 @@ final class OptionParser {
     TOKENLESS,
     SEEN,
     BULK,
-    BACKFILL
+    BACKFILL,
+    IGNORELOSSES
   }
 
   private static final NameTable<Option> OPTION_NAMES = new NameTable<>(Option.values());
@@ -186,7 +187,8 @@ final class OptionParser {
             && option != Option.WITHMETADATA
             && option != Option.WITHTTL
             && option != Option.BULK
-            && option != Option.BACKFILL;
+            && option != Option.BACKFILL
+            && option != Option.IGNORELOSSES;
     if (takesValue) {
       requireValue(index);
     }
@@ -200,6 +202,7 @@ final class OptionParser {
       case TOKENLESS -> setTokenless(Long.MAX_VALUE);
       case SEEN -> setTokenless(parseNanos(index + 1, option));
       case BACKFILL -> settings.options.backfill = true;
+      case IGNORELOSSES -> settings.options.ignoresLosses = true;
       case BULK -> settings.options.bulk = true;
       case CONFIDENCE -> parseConfidence(index + 1);
       case SESSION -> parseToken(session, index + 1);

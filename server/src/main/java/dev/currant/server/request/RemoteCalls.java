@@ -267,6 +267,9 @@ final class RemoteCalls {
     }
     if (options.backfill) {
       addArgument("BACKFILL");
+      if (options.ignoresLosses) {
+        addArgument("IGNORELOSSES");
+      }
     }
     if (options.bulk) {
       addArgument("BULK");

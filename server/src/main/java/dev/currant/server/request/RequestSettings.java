@@ -132,6 +132,7 @@ public final class RequestSettings {
     options.awaitsSettledEntries = false;
     options.bulk = false;
     options.backfill = false;
+    options.ignoresLosses = false;
     options.timeoutNanos = RequestOptions.DEFAULT_TIMEOUT_NANOS;
     options.fallbackNanos = RequestOptions.NO_FALLBACK;
     options.lostNanos = 0;
@@ -168,6 +169,7 @@ public final class RequestSettings {
     options.awaitsSettledEntries = source.options.awaitsSettledEntries;
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
+    options.ignoresLosses = source.options.ignoresLosses;
     options.timeoutNanos = source.options.timeoutNanos;
     options.fallbackNanos = source.options.fallbackNanos;
     options.lostNanos = source.options.lostNanos;

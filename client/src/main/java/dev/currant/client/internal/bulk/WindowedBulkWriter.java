@@ -75,6 +75,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
   private long highestCommittedVersion;
+  private BulkRow.Kind backfillKind = BulkRow.Kind.BACKFILL;
   private long maxReplacedVersion = Versions.MAX_VERSION;
   private double windowRows;
   private int unfinishedRowCount;
@@ -145,7 +146,12 @@ public final class WindowedBulkWriter implements BulkWriter {
   @Override
   public void backfillRow(byte[] key, byte[] value, KeyAttributes attributes)
       throws InterruptedException {
-    addRow(BulkRow.Kind.BACKFILL, key, value, attributes);
+    addRow(backfillKind, key, value, attributes);
+  }
+
+  @Override
+  public void allowBackfillsAfterLoss() {
+    backfillKind = BulkRow.Kind.BACKFILL_IGNORING_LOSSES;
   }
 
   @Override
@@ -316,8 +322,7 @@ public final class WindowedBulkWriter implements BulkWriter {
       // A backfill loses to other writes in any order, so it follows only other backfills.
       long keyHash = KeyHash.hashKey(row.key);
       group =
-          session.sequencer.addWrite(
-              row.kind == BulkRow.Kind.BACKFILL ? ~keyHash : keyHash, /* isRow= */ true);
+          session.sequencer.addWrite(row.kind.isBackfill() ? ~keyHash : keyHash, /* isRow= */ true);
       row.group = group;
     } else if (!group.tryRepeatRow()) {
       finishRow(

@@ -27,6 +27,7 @@ public final class BulkRequest extends Request {
   private static final byte[] CMSET = RespEncoder.encodeArguments("CMSET");
   private static final byte[] CMDEL = RespEncoder.encodeArguments("CMDEL");
   private static final byte[] BACKFILL = RespEncoder.encodeArguments("BACKFILL");
+  private static final byte[] IGNORELOSSES = RespEncoder.encodeArguments("IGNORELOSSES");
   private static final byte[] MAXVERSION = RespEncoder.encodeArguments("MAXVERSION");
 
   public final List<BulkRow> rows;
@@ -96,6 +97,7 @@ public final class BulkRequest extends Request {
         + switch (rows.get(0).kind) {
           case WRITE -> 2 + 2 * rows.size();
           case BACKFILL -> 3 + 2 * rows.size();
+          case BACKFILL_IGNORING_LOSSES -> 4 + 2 * rows.size();
           case DELETE -> 2 + rows.size();
         };
   }
@@ -119,8 +121,11 @@ public final class BulkRequest extends Request {
                   .map(row -> row.attributes.formatText())
                   .collect(Collectors.joining(","))));
     }
-    if (kind == BulkRow.Kind.BACKFILL) {
+    if (kind.isBackfill()) {
       writer.writeRaw(BACKFILL);
+    }
+    if (kind == BulkRow.Kind.BACKFILL_IGNORING_LOSSES) {
+      writer.writeRaw(IGNORELOSSES);
     }
     if (isConditional()) {
       writer.writeRaw(MAXVERSION);

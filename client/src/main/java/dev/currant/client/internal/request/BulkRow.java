@@ -15,7 +15,12 @@ public final class BulkRow {
   public enum Kind {
     WRITE,
     BACKFILL,
-    DELETE
+    BACKFILL_IGNORING_LOSSES,
+    DELETE;
+
+    public boolean isBackfill() {
+      return this == BACKFILL || this == BACKFILL_IGNORING_LOSSES;
+    }
   }
 
   public final Kind kind;

@@ -130,6 +130,7 @@ final class Call extends RecordedCall {
     options.awaitsOwnWrites = options.quorum;
     options.tokenless = isTokenless;
     options.backfill = isBackfill;
+    options.ignoresLosses = isBackfill;
     options.ttlMillis = expiry.millis();
     options.maxReplacedVersion = maxReplacedVersion;
     options.timeoutNanos = timeoutNanos;

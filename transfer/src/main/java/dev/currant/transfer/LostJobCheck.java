@@ -1,0 +1,77 @@
+package dev.currant.transfer;
+
+import dev.currant.client.CurrantClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Stops a run that finds no record if every copy of a record may have been lost. The cluster then
+ * cannot tell it from the rerun of an interrupted job. See
+ * journal/bug-2047-import-starts-over-after-erasure.md.
+ */
+public final class LostJobCheck {
+  /**
+   * Data formats 1 and 2 recorded a loss at each shard's first start, under the identity 1. An
+   * erasure draws another identity.
+   */
+  private static final String UPGRADED_IDENTITY_PREFIX = "0000000000000001-";
+
+  private final CurrantClient client;
+  private final ClusterReader cluster;
+  private final JobStore store;
+
+  public LostJobCheck(CurrantClient client, TransferRuntime runtime, String userName) {
+    this.client = client;
+    this.cluster = new ClusterReader(client, runtime);
+    this.store = new JobStore(client, runtime, userName);
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if {@code job} may replace one whose record was lost, and
+   * the cluster has a key that it could overwrite.
+   */
+  public void checkJob(ImportJob job) throws IOException, InterruptedException {
+    if (!job.assumesFirstRun()) {
+      return;
+    }
+    List<List<String>> lossesByCopy = fetchLossesByCopy();
+    if (lossesByCopy.stream().anyMatch(List::isEmpty)) {
+      return;
+    }
+    List<String> ignoredLosses = store.readIgnoredLosses();
+    if (lossesByCopy.stream().noneMatch(ignoredLosses::containsAll)
+        && !Backups.isClusterEmpty(client)) {
+      throw new IllegalStateException(
+          "every shard that records interrupted runs was erased or recovered by force, so this input may have had one; no row was sent. For this input alone, pass %s. If no input that was interrupted before that loss is left to run, pass --ignore-lost-jobs once"
+              .formatted(ImportJob.RESTART_REMEDY));
+    }
+  }
+
+  /** Makes {@link #checkJob} disregard the losses so far, on every machine. */
+  public void ignoreLosses() throws IOException, InterruptedException {
+    List<String> losses = fetchLossesByCopy().stream().flatMap(List::stream).distinct().toList();
+    if (!losses.isEmpty()) {
+      store.writeIgnoredLosses(losses);
+    }
+  }
+
+  /**
+   * Returns the generations that a loss began, for each slot with a copy of the records. Below
+   * feature level 3, it returns them for each shard.
+   */
+  private List<List<String>> fetchLossesByCopy() throws IOException, InterruptedException {
+    LossHistory history = cluster.fetchLossHistory();
+    List<List<String>> generationsByCopy =
+        history == null
+            ? cluster.fetchShardGenerations().stream().map(List::of).toList()
+            : JobStore.INDEX_SLOTS.stream().map(history::listGenerations).toList();
+    Predicate<String> isLoss =
+        generation ->
+            GenerationCheck.includesLoss(List.of(generation))
+                && !generation.startsWith(UPGRADED_IDENTITY_PREFIX);
+    return generationsByCopy.stream()
+        .map(generations -> generations.stream().filter(isLoss).toList())
+        .toList();
+  }
+}
