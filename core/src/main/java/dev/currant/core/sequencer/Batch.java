@@ -1,8 +1,6 @@
 package dev.currant.core.sequencer;
 
 import dev.currant.core.time.Times;
-import dev.currant.core.update.KeyState;
-import dev.currant.core.update.Update;
 import java.util.List;
 
 /** Attempts of one key that share a version, a reservation and a result. */
@@ -41,16 +39,6 @@ final class Batch {
     this.attempts = attempts;
     this.streams = streams;
     this.slotEpoch = slotEpoch;
-  }
-
-  /** Returns whether the first update deletes the row, whatever that is. */
-  boolean startsWithDelete() {
-    return !attempts.isEmpty()
-        && !attempts.getFirst().isRewrite()
-        && attempts.getFirst().updates.getFirst() instanceof Update.Replace replace
-        && replace.value() == null
-        && replace.isBlindWrite()
-        && replace.sequence() == KeyState.NO_SEQUENCE;
   }
 
   boolean hasRewrite() {

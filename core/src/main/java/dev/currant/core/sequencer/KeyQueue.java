@@ -30,9 +30,6 @@ final class KeyQueue {
   int openBatchCount;
   int baseBytes;
 
-  /** The part of {@link #baseBytes} that the {@link ResultWindow} was charged. */
-  int resultBytes;
-
   /** The sum of {@link Batch#updateCount} over the open batches. */
   int waitingUpdateCount;
 

@@ -63,9 +63,8 @@ final class KeyQueues {
     return batches;
   }
 
-  void setBaseBytes(KeyQueue queue, int sizeBytes, boolean isInResult) {
-    window.replaceAmount(queue.resultBytes, isInResult ? sizeBytes : 0);
-    queue.resultBytes = isInResult ? sizeBytes : 0;
+  void setBaseBytes(KeyQueue queue, int sizeBytes) {
+    window.replaceAmount(queue.baseBytes, sizeBytes);
     baseBytes += sizeBytes - queue.baseBytes;
     queue.baseBytes = sizeBytes;
   }
@@ -79,7 +78,7 @@ final class KeyQueues {
     KeyQueue queue = batch.queue;
     queue.waitingUpdateCount -= batch.updateCount;
     if (queue.waitingUpdateCount == 0) {
-      setBaseBytes(queue, 0, /* isInResult= */ false);
+      setBaseBytes(queue, 0);
     }
     if (--queue.openBatchCount == 0 && queue.arrivals.isEmpty()) {
       queuesByKey.remove(ByteBuffer.wrap(queue.key));

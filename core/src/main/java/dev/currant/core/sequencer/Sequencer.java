@@ -291,8 +291,7 @@ public final class Sequencer {
 
   /** Charges the replica thread's work on a row, or defers {@code batch} and returns false. */
   private boolean tryChargeRow(Batch batch, int rowBytes) {
-    // A delete indexes no row, and MAX_ROW_BYTES limits the copies for each round trip.
-    if (batch.startsWithDelete() || hasTimeForRow(rowBytes) || batch.hasRewrite()) {
+    if (hasTimeForRow(rowBytes) || batch.hasRewrite()) {
       return true;
     }
     queues.deferBatch(batch, LARGE_ROWS_MESSAGE);
@@ -323,11 +322,9 @@ public final class Sequencer {
     BatchEvaluator evaluator =
         queues.createEvaluator(queue, highest, local.clock.getClockAt(nowNanos));
     boolean hasRewrite = batch.hasRewrite();
-    boolean dropsBase = queue.waitingUpdateCount == 0 && batch.startsWithDelete();
     // A rewrite ends reservations for which reads wait.
     boolean hasRoomForResult =
         hasRewrite
-            || dropsBase
             || (queue.waitingUpdateCount > 0
                 ? queues.window.hasRoomForNextResult(highest.getSizeBytes())
                 : queues.window.hasRoom(highest.getSizeBytes(), /* receiver= */ null));
@@ -359,13 +356,13 @@ public final class Sequencer {
       return;
     }
     // A key's waiting batches are likely to share one result.
-    int resultBytes = queue.waitingUpdateCount == 0 && !dropsBase ? highest.getSizeBytes() : 0;
+    int resultBytes = queue.waitingUpdateCount == 0 ? highest.getSizeBytes() : 0;
     for (Attempt attempt : batch.attempts) {
       resultBytes = Math.max(resultBytes, attempt.record.updates().length);
     }
     batch.updateCount = Math.max(1, Attempt.countUpdates(batch.attempts));
     queue.waitingUpdateCount += batch.updateCount;
-    queues.setBaseBytes(queue, highest.getSizeBytes(), /* isInResult= */ !dropsBase);
+    queues.setBaseBytes(queue, highest.getSizeBytes());
     batch.stampCount =
         1
             + (int)

@@ -35,8 +35,7 @@ public sealed interface Update {
   }
 
   /**
-   * Replaces the row with a string, or deletes it if {@code value} is null. The reply's number is 1
-   * if it has stored or deleted a value.
+   * Replaces the row with a string, or deletes it if {@code value} is null.
    *
    * @param expectedValue the operand of {@link Condition#EQUAL}
    * @param returnsValue whether the reply has the previous value

@@ -200,15 +200,14 @@ public final class UpdateEvaluator {
           case PRESENT -> hasValue();
           case EQUAL -> hasValue() && Arrays.equals(value, update.expectedValue());
         };
-    Runnable mutation =
+    return changeRowIf(
+        holds,
+        update,
         () -> {
           sequence = update.sequence();
           storeString(update.value());
           storeExpiry(update.expiry());
-        };
-    return holds && update.value() == null && !hasValue()
-        ? changeRow(/* number= */ 0, mutation)
-        : changeRowIf(holds, update, mutation);
+        });
   }
 
   private Decision decideStore(Update.Store update) {

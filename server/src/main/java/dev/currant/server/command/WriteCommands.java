@@ -3,7 +3,6 @@ package dev.currant.server.command;
 import dev.currant.core.api.Replica;
 import dev.currant.core.sequencer.UpdateCoordinator;
 import dev.currant.core.spi.FeatureLevel;
-import dev.currant.core.update.Expiry;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.Update;
 import dev.currant.core.update.UpdateCodec;
@@ -38,9 +37,6 @@ final class WriteCommands {
 
   private static final int HEAVY_WRITER_WAIT_DIVISOR = 8;
 
-  private static final Update DELETE =
-      new Update.Replace(null, Update.Condition.ALWAYS, null, false, Expiry.NONE);
-
   private final Arguments arguments;
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
@@ -67,12 +63,6 @@ final class WriteCommands {
     KeyLimits.getKeyLength(arguments, type.firstKeyIndex);
     if (type == CommandType.CSET && AttributeList.isPresent(arguments, 3)) {
       return createPlainWrites(session, type, 3);
-    } else if (type == CommandType.DEL
-        && arguments.getCount() == 2
-        && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4)) {
-      // Only the sequencer knows which row a delete replaces, and so whether the key existed.
-      return createUpdateRequest(
-          session, type, arguments.copyBytes(1), List.of(DELETE), Envelope.NONE);
     }
     return switch (type) {
       case MSET, DEL, UNLINK, CMSET, CMDEL -> createMultiKeyWrite(session, type);

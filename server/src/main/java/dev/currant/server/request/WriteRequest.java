@@ -18,7 +18,7 @@ public final class WriteRequest extends KeyRequest {
     VERSION,
     /** {@code CMSET}: each key has its own outcome. */
     VERSION_PER_KEY,
-    /** {@code UNLINK}, and {@code DEL} of several keys: each key is read before it is deleted. */
+    /** {@code DEL}: each key is read before it is deleted. */
     EXISTING_COUNT
   }
 

@@ -16,21 +16,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Bug 1723. */
 final class DeleteCountTest {
   @ParameterizedTest
-  @ValueSource(strings = {"SET # value", "SET # value EX 100", "HSET # field value"})
-  void onlyOneOfConcurrentDeletesCountsTheKey(String write) {
-    assertThat(deleteConcurrently(write, "DEL #")).containsExactly("0", "0", "1");
+  @ValueSource(strings = {"SET # value", "SET # value EX 100"})
+  void onlyOneOfConcurrentAtomicDeletesCountsTheKey(String write) {
+    assertThat(deleteConcurrently(write, "DELIFEQ # value")).containsExactly("0", "0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deleteTakesAsLongAsAPlainWrite(int regionIndex) {
+    try (ScriptedServers servers = startServers()) {
+      String key = servers.findKey(0);
+      RespConnection connection = servers.connectTo(0, regionIndex);
+
+      long writeMillis = measureLatencyMillis(servers, connection, 2000, "SET", key, "value");
+      long deleteMillis = measureLatencyMillis(servers, connection, 3000, "DEL", key);
+
+      // An idle shard's heartbeats add up to 25 ms to either.
+      assertThat(deleteMillis).isLessThanOrEqualTo(writeMillis + 25);
+    }
   }
 
   /** An expected failure: only one of the counts should be 1. */
   @ParameterizedTest
-  @ValueSource(strings = {"UNLINK #", "DEL # #"})
+  @ValueSource(strings = {"DEL #", "UNLINK #", "DEL # #"})
   void knownIssueConcurrentPlainDeletesAllCountTheKey(String delete) {
     assertThat(deleteConcurrently("SET # value", delete)).containsExactly("1", "1", "1");
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void deletesCountEachCreationOnce(long seed) {
+  void atomicDeletesCountEachCreationOnce(long seed) {
     try (ScriptedServers servers = startServers()) {
       String key = servers.findKey(0);
       SplittableRandom random = new SplittableRandom(seed);
@@ -43,11 +58,11 @@ final class DeleteCountTest {
         if (random.nextBoolean()) {
           creations.add(servers.sendCommand(connection, "SETNX", key, "value"));
         } else {
-          deletions.add(servers.sendCommand(connection, "DEL", key));
+          deletions.add(servers.sendCommand(connection, "DELIFEQ", key, "value"));
         }
       }
       servers.runUntilMillis(5000);
-      deletions.add(servers.sendCommand(servers.connectTo(0, 0), "DEL", key));
+      deletions.add(servers.sendCommand(servers.connectTo(0, 0), "DELIFEQ", key, "value"));
       servers.runUntilMillis(6000);
 
       assertThat(sumReplies(deletions)).isPositive().isEqualTo(sumReplies(creations));
@@ -73,8 +88,9 @@ final class DeleteCountTest {
     }
   }
 
-  @Test
-  void pipelineOfDeletesWaitsInItsSocketInsteadOfGettingBusy() {
+  @ParameterizedTest
+  @ValueSource(strings = {"DEL #", "DELIFEQ # value"})
+  void pipelineOfDeletesWaitsInItsSocketInsteadOfGettingBusy(String delete) {
     Scenario replicas = new Scenario(1, 3, 2);
     replicas.setRoundTripsMillis(100, 100, 100);
     replicas.keyCount = 44_000;
@@ -87,7 +103,7 @@ final class DeleteCountTest {
       servers.runUntilMillis(6000);
 
       List<CompletableFuture<RespValue>> counts =
-          keys.stream().map(key -> servers.sendCommand(connection, "DEL", key)).toList();
+          keys.stream().map(key -> servers.sendCommand(connection, splitCommand(delete, key))).toList();
       for (long nowMillis = 7000; !counts.getLast().isDone() && nowMillis < 200_000; ) {
         nowMillis += 1000;
         servers.runUntilMillis(nowMillis);
@@ -120,6 +136,18 @@ final class DeleteCountTest {
       assertThat(counts.stream().map(count -> count.resultNow().toString()).distinct())
           .containsExactly("1");
     }
+  }
+
+  private static long measureLatencyMillis(
+      ScriptedServers servers, RespConnection connection, long startMillis, String... command) {
+    servers.runUntilMillis(startMillis);
+    CompletableFuture<RespValue> reply = servers.sendCommand(connection, command);
+    long latencyMillis = 0;
+    while (!reply.isDone() && latencyMillis < 1000) {
+      servers.runUntilMillis(startMillis + ++latencyMillis);
+    }
+    assertThat(reply.resultNow().isError()).isFalse();
+    return latencyMillis;
   }
 
   /** Returns the sorted counts. In both commands, {@code #} stands for the key. */

@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Bug 1723: under the faults of a seed, {@code DEL} counts each creation of a key exactly once. */
+/** Under the faults of a seed, {@code DELIFEQ} counts each creation of a key exactly once. */
 final class DeleteSeedTest {
   private static final int SEED_COUNT = 24;
 
@@ -41,7 +41,7 @@ final class DeleteSeedTest {
     assertThat(ServerSimulation.runWorkload(scenario, DeleteWorkload::new).violations()).isEmpty();
   }
 
-  /** Sends {@code SETNX} and {@code DEL} of one key to all nodes. */
+  /** Sends {@code SETNX} and {@code DELIFEQ} of one key to all nodes. */
   private static final class DeleteWorkload implements ServerWorkload {
     private static final Set<String> DEFINITE_ERRORS = Set.of("UNAVAILABLE", "BUSY");
     private static final long MAX_INTERVAL_NANOS = 20 * MILLISECOND;
@@ -83,7 +83,7 @@ final class DeleteSeedTest {
       if (context.drawBoolean(0.5)) {
         connection.addCommand(List.of("SETNX", key, "value"), /* tagged= */ false, creations::add);
       } else {
-        connection.addCommand(List.of("DEL", key), /* tagged= */ false, deletions::add);
+        connection.addCommand(List.of("DELIFEQ", key, "value"), /* tagged= */ false, deletions::add);
       }
       connection.flushCommands();
     }
