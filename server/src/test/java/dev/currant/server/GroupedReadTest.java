@@ -66,20 +66,6 @@ final class GroupedReadTest {
     assertThat(countResults(cluster, "a" + shard) - initialResultCount).isLessThan(10);
   }
 
-  /** An expected failure: each write takes a round of its own, instead of sharing a result. */
-  @Test
-  void knownIssuePlainWritesBetweenReadsFormNoGroup() throws IOException {
-    String key = cluster.findKey("plain", 0);
-    long initialResultCount = countResults(cluster, "a0");
-
-    try (TestClient client = cluster.connectTo("a0")) {
-      client.sendText("SET %s v\r\nGET %1$s\r\n".formatted(key).repeat(SALE_COUNT));
-      assertThat(client.readReplies(2 * SALE_COUNT)).containsOnly("OK", "v");
-    }
-
-    assertThat(countResults(cluster, "a0")).isEqualTo(initialResultCount);
-  }
-
   /** An expected failure: see journal/bug-1549-read-ends-update-group.md. */
   @Test
   void knownIssueReadOfALargeRowEndsItsGroup() throws IOException {

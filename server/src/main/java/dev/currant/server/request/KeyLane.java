@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       token for one whose row may be unsettled.
  *   <li>Consecutive writes run together if they take the same route, and that keeps their order. Of
  *       a waiting run of writes that report no version, only the last is executed.
+ *   <li>Several such writes that wait with reads between them form a {@link WriteRun}, which runs
+ *       alone.
  *   <li>An update runs alone, but takes the writes that wait behind it, and the reads between them,
  *       into its {@link UpdateGroup}.
  *   <li>A write that a pause has delayed runs alone too, until one has reached the row.
@@ -128,14 +130,17 @@ final class KeyLane {
   private void finishWrite(Operation write) {
     Outcome outcome = write.getOutcome();
     if (write.group != null) {
-      if (waiting.addAll(write.group.finishMembers(outcome))) {
-        runner.beginPipeline();
-      }
-      return;
+      restartOperations(write.group.finishMembers(outcome));
+    } else if (write.run != null) {
+      restartOperations(write.run.finishMembers(outcome));
+    } else {
+      write.finishWrites(outcome);
     }
-    for (Operation each = write; each != null; each = each.replacedWrite) {
-      each.outcome = outcome;
-      each.request.finishOperation();
+  }
+
+  private void restartOperations(List<Operation> operations) {
+    if (waiting.addAll(operations)) {
+      runner.beginPipeline();
     }
   }
 
@@ -241,11 +246,11 @@ final class KeyLane {
     if (runningWriteCount > 0 && (runsAlone || !route.equals(openRoute))) {
       return false;
     }
-    Operation executed = write.group == null ? removeWaitingRun() : removeGroup(write.group);
+    Operation executed = write.group == null ? removePlainWrite() : removeGroup(write.group);
     executed.running = true;
     executed.followsOwnWrite = write.followsOwnWrite;
     executed.startedEarly = runningWriteCount++ > 0;
-    openRoute = route.keepsOrder() && !runsAlone ? route : null;
+    openRoute = route.keepsOrder() && !runsAlone && executed.run == null ? route : null;
     runner.attemptWrite(executed, route);
     return true;
   }
@@ -257,7 +262,7 @@ final class KeyLane {
           ErrorCode.UNAVAILABLE,
           Objects.requireNonNullElse(
               write.refusal, "the replica refused the write, and took a later one of its key"));
-    } else if (write.precondition != null && write.precondition.getOutcome().isFailure()) {
+    } else if (write.precondition != null && write.hasFailedPrecondition()) {
       return Outcome.createFailure(
           ErrorCode.UNAVAILABLE,
           "cannot read the key: " + write.precondition.getOutcome().errorDetail);
@@ -288,7 +293,15 @@ final class KeyLane {
     return first;
   }
 
-  /** Removes the next write to execute, and those that it replaces. */
+  /** Removes the next write to execute, and the operations that it replaces. */
+  private Operation removePlainWrite() {
+    if (waiting.element().run != null) {
+      return waiting.remove();
+    }
+    Operation last = runningWriteCount == 0 ? WriteRun.tryRemoveRun(waiting) : null;
+    return last == null ? removeWaitingRun() : last;
+  }
+
   private Operation removeWaitingRun() {
     Operation last = waiting.remove();
     while (last.request.isPlainSet()

@@ -83,6 +83,11 @@ abstract class KeyRequest extends PendingReply {
   /** Returns true if all operations are writes whose versions the reply does not show. */
   abstract boolean isPlainSet();
 
+  /** Returns true if the operations may join a {@link WriteRun}. */
+  boolean hidesVersions() {
+    return false;
+  }
+
   /** Returns true if the request's operations on one key must run in order even if tagged. */
   abstract boolean needsOrder();
 

@@ -80,6 +80,12 @@ final class Operation {
   /** The previous write of the key, if this one runs instead of it. */
   @Nullable Operation replacedWrite;
 
+  /** The earlier operations that this write finishes too, or null. */
+  @Nullable WriteRun run;
+
+  /** Whether an attempt of a {@link WriteRun} has started this operation's deadline. */
+  boolean joinedRun;
+
   /** Whether the local gate made this read wait for another replica. */
   boolean refused;
 
@@ -148,6 +154,19 @@ final class Operation {
   /** Returns whether the sender has given up this write, or one of its group. Thread-safe. */
   boolean wasAbandoned() {
     return group == null ? request.wasAbandoned() : group.wasAbandoned();
+  }
+
+  /** Returns false also while the {@link #precondition} has no outcome. */
+  boolean hasFailedPrecondition() {
+    return precondition != null && precondition.outcome != null && precondition.outcome.isFailure();
+  }
+
+  /** Finishes this write and those that it has replaced. */
+  void finishWrites(Outcome result) {
+    for (Operation each = this; each != null; each = each.replacedWrite) {
+      each.outcome = result;
+      each.request.finishOperation();
+    }
   }
 
   void cancelWaitTimer() {

@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowAttributes;
+import dev.currant.core.update.Expiry;
 import dev.currant.core.update.KeyState;
 import dev.currant.core.update.UpdateReply;
 import dev.currant.protocol.ErrorCode;
@@ -118,6 +119,22 @@ final class Outcome {
         value == null ? Row.NO_VALUE : value.length,
         reply.status() == UpdateReply.Status.READ_HASH,
         reply.number() == 0 ? KeyState.NO_DEADLINE : -1 - reply.number(),
+        /* isDeadlineFinal= */ false,
+        RowAttributes.NO_ORIGINAL_VERSION,
+        /* metadata= */ null,
+        Confidence.roundDown(1),
+        ReadPath.QUORUM);
+  }
+
+  /** Creates the result of a read that directly follows {@code write} in a {@link WriteRun}. */
+  static Outcome createReadOfWrite(Operation write, boolean withValue) {
+    Expiry expiry = write.request.settings.expiry;
+    return new Outcome(
+        /* version= */ 0,
+        withValue ? write.value : null,
+        write.value == null ? Row.NO_VALUE : write.value.length,
+        /* isHash= */ false,
+        expiry.setsDeadline() ? -1 - expiry.millis() : KeyState.NO_DEADLINE,
         /* isDeadlineFinal= */ false,
         RowAttributes.NO_ORIGINAL_VERSION,
         /* metadata= */ null,

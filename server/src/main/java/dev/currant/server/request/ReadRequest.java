@@ -97,10 +97,18 @@ public final class ReadRequest extends KeyRequest {
     return false;
   }
 
+  @Override
+  boolean hidesVersions() {
+    return !format.hasMetadata() && !needsStoredRow();
+  }
+
+  private boolean needsStoredRow() {
+    return settings.usesLeases || settings.requestsMetadata || settings.repliesWithAttributes();
+  }
+
   /** Returns whether {@link Outcome#createGroupedRead} has all that the reply needs. */
   boolean canJoinUpdateGroup() {
-    return !(settings.usesLeases || settings.requestsMetadata || settings.repliesWithAttributes())
-        && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4);
+    return !needsStoredRow() && dispatcher.shard.hasFeatureLevel(FeatureLevel.RELEASE_0_4);
   }
 
   /** Returns the outcome of {@code read}, whose own deadline did not limit its group. */
@@ -115,7 +123,7 @@ public final class ReadRequest extends KeyRequest {
     return new Update.Read(query.getFieldNames());
   }
 
-  /** Only a read that has joined a group has a deadline like a write's. */
+  /** Only a read that has joined a group or a run has a deadline like a write's. */
   @Override
   protected long measureWindowLatencyNanos(long nowNanos) {
     for (Operation read : operations) {

@@ -53,6 +53,19 @@ public final class WriteRequest extends KeyRequest {
   }
 
   @Override
+  boolean hidesVersions() {
+    return format == Format.STATUS || format == Format.EXISTING_COUNT;
+  }
+
+  @Override
+  protected long measureWindowLatencyNanos(long nowNanos) {
+    Operation write = operations.getLast();
+    return write.joinedRun && operations.getFirst().joinedRun
+        ? UpdateGroup.measureMemberLatencyNanos(write, nowNanos)
+        : super.measureWindowLatencyNanos(nowNanos);
+  }
+
+  @Override
   boolean needsOrder() {
     return operations.size() > 1 && !settings.options.bulk;
   }

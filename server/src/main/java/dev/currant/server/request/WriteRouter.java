@@ -132,6 +132,8 @@ final class WriteRouter {
     write.startDeadline(nowNanos);
     if (write.group != null) {
       write.group.startDeadlines(nowNanos);
+    } else if (write.run != null) {
+      write.run.startDeadlines(nowNanos);
     }
     write.cancelWaitTimer();
     if (rejectLateWrite(write, nowNanos)) {

@@ -176,6 +176,7 @@ public final class History {
           accesses.sort(Comparator.comparingLong(access -> access.command.sequence));
           // The higher indexes stand for the key counts of the shards.
           if (keyIndex < keys.size()) {
+            accesses.removeAll(ReplacedAccesses.findAccesses(commits, accesses));
             new VersionResolver(commits).resolveVersions(accesses);
           }
           accesses.removeIf(access -> access.minVersion == KeyAccess.NO_VERSION);

@@ -103,7 +103,9 @@ final class DeleteCountTest {
       servers.runUntilMillis(6000);
 
       List<CompletableFuture<RespValue>> counts =
-          keys.stream().map(key -> servers.sendCommand(connection, splitCommand(delete, key))).toList();
+          keys.stream()
+              .map(key -> servers.sendCommand(connection, splitCommand(delete, key)))
+              .toList();
       for (long nowMillis = 7000; !counts.getLast().isDone() && nowMillis < 200_000; ) {
         nowMillis += 1000;
         servers.runUntilMillis(nowMillis);

@@ -83,7 +83,8 @@ final class DeleteSeedTest {
       if (context.drawBoolean(0.5)) {
         connection.addCommand(List.of("SETNX", key, "value"), /* tagged= */ false, creations::add);
       } else {
-        connection.addCommand(List.of("DELIFEQ", key, "value"), /* tagged= */ false, deletions::add);
+        connection.addCommand(
+            List.of("DELIFEQ", key, "value"), /* tagged= */ false, deletions::add);
       }
       connection.flushCommands();
     }
