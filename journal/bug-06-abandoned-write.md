@@ -59,7 +59,7 @@ The cost is one more `getsockopt` for each read in the 100 ms after such a gap, 
 The write still wins in these cases:
 
 - Its client gives up without closing and keeps sending, and the write waits for under 300 ms. The kernel times only the last segment. The script now sends a `PING` for that, and passes with `--silent`.
-- Its client gives up without closing, and the pause is under 55 ms. The limit is 100 ms for an update, such as `DEL` of one key, and 300 ms if that is tagged.
+- Its client gives up without closing, and the pause is under 55 ms. The limit is 100 ms for an update, and 300 ms if that is tagged.
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
 - It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.

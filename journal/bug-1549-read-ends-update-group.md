@@ -1,6 +1,6 @@
 # Bug 1549: a read ends a connection's group of updates
 
-A model tester who followed the catalog guide found it. It stays open for large rows and for plain writes.
+A model tester who followed the catalog guide found it. It stays open for large rows, and for commands that report versions.
 
 ## Symptom
 On one connection, 20 sales a second of an item that was also read delayed every reply by over 30 s, without an error.
@@ -31,10 +31,28 @@ One connection sends `CINCRBY`, `HGETALL` of that item and an unrelated `GET` fo
 | c | 1,000 | 2 kB | 300 ms | 500 ms |
 | c | 200 | 10 kB | 290 ms | 450 ms |
 
-## What stays
-A read of a whole row above 64 KiB, and a `DEL`, still end a group. Plain `SET`s that alternate with reads form none. Such a key gets one write per round, and the connection's backlog is bounded only by its window.
+## Plain writes
+Plain `SET`s or `DEL`s that alternated with reads formed no group, and had the same backlog. So did repeated `DEL`s of one key, since each starts with a read.
 
-Commit d606e4e6 let a plain write lead a group if three more rounds of reads and writes waited behind it. Sixty rounds then took at most ten results, also when forwarded. It was undone, since 4 of 200 seeds failed `WRITTEN_VALUES`: that check needs a committed row for each plain `SET`, and a group stores only its last value. The checks of the raw clients must follow such groups before it can return.
+A connection's consecutive waiting `SET`s were already merged into the last. `WriteRun` extends that across reads: of four or more waiting plain writes, only the last is executed, and each read between them returns what the write before it would have stored.
+That is linearizable. All of them have arrived before the last write starts, and none replies before it is acknowledged, so they can take effect in order directly before it. It needs neither the sequencer nor a feature level.
+
+- If the write is refused, all are, and the reads run as usual. If it gets `UNKNOWN`, the reads get `UNAVAILABLE`. That is the cost, and the reason why fewer than four writes form no run.
+- A run ends before a read that follows an absolute deadline, and after 1 MiB of returned values.
+- `PipelineWindow` does not count the wait for the previous run.
+
+In virtual time, 1,000 pairs of `SET` and `GET` a second from the far region get every reply within 1 s, also through a forwarding node.
+
+Commit d606e4e6 had let a plain write lead a group of updates instead. It was undone, since 4 of 200 seeds failed `WRITTEN_VALUES`: that check needed a committed row for each plain `SET`.
+`ReplacedAccesses` now exempts the writes that a stored one can have replaced, and the reads that agree with them. A plain delete in such a position is not checked, since a tombstone does not tell its command.
+
+## What stays
+These still take one round for each write, and the connection's backlog is bounded only by its window:
+
+- `CSET`, `CDEL` and `CGET` between plain writes. Their replies have a version, which only a stored row has. Their `DEADLINE` bounds the wait.
+- Updates that alternate with `DEL`, or with reads of a whole row above 64 KiB.
+
+No default bound was added for them, by reasoning. A node cannot tell such a backlog from a long pipeline, which 0.3.0 promises to complete: in both, the window is full and the socket has more. Refusing the new writes would not make the errors prompt either, since they wait behind the earlier replies.
 
 ## Tests
-`GroupedReadTest`. Its `knownIssueReadOfALargeRowEndsItsGroup` is an expected failure. The seeds that send updates through the real servers mix reads into their pipelines.
+`GroupedReadTest` and `WriteRunTest`. Each has an expected failure for what stays. The seeds that send updates through the real servers mix reads into their pipelines.

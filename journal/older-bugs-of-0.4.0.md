@@ -55,7 +55,7 @@ No tester has attacked the fixes in this table, nor those of 581, 585, 830, 1190
 
 ## The largest costs
 
-- `DEL` of one key takes 170 ms instead of 70 in a near region, since it is now [an update](bug-1723-concurrent-deletes-both-count.md).
+- `DEL` of one key took 170 ms instead of 70 in a near region, until [that fix was undone](bug-1723-concurrent-deletes-both-count.md).
 - Clusters with key patterns [no longer compress](bug-1736-compression-reveals-values.md) their writes between nodes.
 - `FORCERECOVERY` refuses while the other shards are silent, unless it gets `IGNOREMOVES`.
 
