@@ -186,6 +186,8 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [Promises that fixes had narrowed](narrowed-promises.md)
 - [`cluster_state` hid isolated voters](bug-2400-cluster-state-hides-isolated-voters.md)
 - [A name with `@shard` changed `DBSIZE`](bug-2401-shard-name-changes-dbsize.md)
+- [Updates and a small stream buffer](bug-2420-receipts-overflow-a-small-stream-buffer.md)
+- [A far voter made bursts get `BUSY`](bug-2421-far-voter-makes-bursts-busy.md)
 - [The tools after an erased shard](bug-2040-tools-after-an-erasure.md)
 - [A `FALLBACK` session went backwards](bug-2022-fallback-session-goes-backwards.md)
 - [Adding a user broke the tools](bug-2062-secrets-breaks-tools-without-tls.md)

@@ -38,6 +38,7 @@ final class WriteAdmission {
 
   private final TimerQueue timers;
   private final PeerSet peers;
+  private final int writeQuorumPeerCount;
   final SendBacklog backlog;
   private final EntryTable table;
   private final GroupCommit commit;
@@ -66,6 +67,7 @@ final class WriteAdmission {
       Consumer<WriteRequest> consumer) {
     this.timers = local.timers;
     this.peers = peers;
+    this.writeQuorumPeerCount = local.config.getWriteQuorumPeerCount();
     this.backlog = new SendBacklog(local, peers, commit);
     this.table = table;
     this.commit = commit;
@@ -171,8 +173,18 @@ final class WriteAdmission {
   private boolean isTooLateUnderOverload(WriteRequest write, long nowNanos, long waitNanos) {
     // Unlike the links' round trips, the age of the newest echo includes their queues.
     long roundTripNanos =
-        Math.max(peers.getLongestRoundTripNanos(nowNanos), nowNanos - peers.getQuorumEchoNanos());
+        Math.max(getCommitRoundTripNanos(nowNanos), nowNanos - peers.getQuorumEchoNanos());
     return isPastHalfDeadline(write, nowNanos + waitNanos + roundTripNanos);
+  }
+
+  /** Returns the round trip to the nearest W-1 reachable voters, or to the farthest of fewer. */
+  private long getCommitRoundTripNanos(long nowNanos) {
+    int peerCount = Math.min(writeQuorumPeerCount, peers.countReachableVoters(nowNanos));
+    return peerCount == 0
+        ? 0
+        : -peers.getRankedValue(
+            peer -> peer.isReachableVoter(nowNanos) ? -peer.getRoundTripNanos() : Long.MIN_VALUE,
+            peerCount);
   }
 
   private void admitOrdinaryWrites(long nowNanos) {

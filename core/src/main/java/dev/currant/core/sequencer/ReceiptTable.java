@@ -19,7 +19,7 @@ final class ReceiptTable {
   private static final long RETENTION_NANOS = 5 * Times.SECOND;
   private static final long MAX_TOTAL_BYTES = 32 << 20;
 
-  /** Later requests of a result are listed with empty replies. */
+  /** The requests of a result whose replies exceed this sum are listed with empty replies. */
   private static final int MAX_REPLY_BYTES = 2 << 20;
 
   private static final int OVERHEAD_BYTES = 80;
@@ -40,22 +40,28 @@ final class ReceiptTable {
       new Long2ObjectLinkedOpenHashMap<>();
   private long sizeBytes;
 
-  static ReceiptRecord createReceipt(long version, long baseVersion, List<Answer> answers) {
+  /** Replies that may contain a value are also omitted beyond a sum of {@code maxValueBytes}. */
+  static ReceiptRecord createReceipt(
+      long version, long baseVersion, List<Answer> answers, long maxValueBytes) {
     int replyBytes = 0;
-    int completeCount = 0;
-    while (completeCount < answers.size()
-        && replyBytes + answers.get(completeCount).replies.length <= MAX_REPLY_BYTES) {
-      replyBytes += answers.get(completeCount++).replies.length;
+    int[] lengths = new int[answers.size()];
+    for (int index = 0; index < answers.size(); index++) {
+      Answer answer = answers.get(index);
+      long maxBytes =
+          Attempt.returnsValue(answer.attempt.updates)
+              ? Math.min(MAX_REPLY_BYTES, maxValueBytes)
+              : MAX_REPLY_BYTES;
+      lengths[index] = replyBytes + answer.replies.length <= maxBytes ? answer.replies.length : 0;
+      replyBytes += lengths[index];
     }
     ByteBuffer buffer =
         ByteBuffer.allocate(answers.size() * (Long.BYTES + Integer.BYTES) + replyBytes);
     for (int index = 0; index < answers.size(); index++) {
       Answer answer = answers.get(index);
-      int length = index < completeCount ? answer.replies.length : 0;
       buffer
           .putLong(answer.attempt.record.requestId())
-          .putInt(length)
-          .put(answer.replies, 0, length);
+          .putInt(lengths[index])
+          .put(answer.replies, 0, lengths[index]);
     }
     return new ReceiptRecord(version, baseVersion, buffer.array());
   }

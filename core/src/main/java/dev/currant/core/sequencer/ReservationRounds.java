@@ -297,7 +297,11 @@ public final class ReservationRounds {
               + FINALIZATION_MARGIN_NANOS);
     }
     ReceiptRecord receipt =
-        ReceiptTable.createReceipt(batch.version, evaluator.getBaseVersion(), answers);
+        ReceiptTable.createReceipt(
+            batch.version,
+            evaluator.getBaseVersion(),
+            answers,
+            queues.window.measureReceiptBufferBytes());
     receipts.addReceipt(receipt);
     peers.forEach(peer -> peer.appendRecord(receipt));
     batch.queue.confirmationRule.recordResult(batch, base.getVersion());

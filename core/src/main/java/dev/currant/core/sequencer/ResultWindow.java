@@ -58,6 +58,23 @@ final class ResultWindow {
     return sizeBytes < MIN_LARGE_BYTES || measureQuorumFreeBytes() > 0;
   }
 
+  /**
+   * Returns how many bytes of values a receipt may add to the streams of a write quorum. It enters
+   * them at once, and a stream that overflows its buffer is closed.
+   */
+  long measureReceiptBufferBytes() {
+    int requiredPeerCount = local.config.writeQuorum() - 1;
+    return requiredPeerCount == 0
+        ? Long.MAX_VALUE
+        : peers.getRankedValue(this::measureReceiptBufferBytes, requiredPeerCount);
+  }
+
+  /** The rest of the buffer is for rows and replies, which cannot be omitted. */
+  private long measureReceiptBufferBytes(Peer peer) {
+    StreamSender stream = peer.getOutgoing();
+    return stream == null ? 0 : local.config.streamBufferBytes() / 4 - stream.getBufferedBytes();
+  }
+
   private long measureQuorumFreeBytes() {
     int requiredPeerCount = local.config.writeQuorum() - 1;
     return requiredPeerCount == 0

@@ -1,5 +1,6 @@
 package dev.currant.core.sequencer;
 
+import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
@@ -68,9 +69,12 @@ final class SequencerLink {
     return outgoing.equals(currentPeer.getOutgoing()) && incoming.equals(currentPeer.getIncoming());
   }
 
-  /** The results, replies and receipts of the attempts need the rest of the streams' buffers. */
-  boolean isFull(int streamBufferBytes) {
-    return outgoing.getBufferedBytes() > streamBufferBytes / 8
+  /**
+   * The results of all forwarding voters' attempts must fit into half of the sequencer's buffer.
+   */
+  boolean isFull(ReplicaConfig config) {
+    return outgoing.getBufferedBytes()
+            > config.streamBufferBytes() / 2 / (config.replicaCount() - 1)
         || outgoing.getUnsentBytes()
             > peer.pacer.getBytesPerSecond() * MAX_BACKLOG_NANOS / Times.SECOND;
   }

@@ -336,7 +336,7 @@ public final class UpdateCoordinator {
 
   /** Sends, defers or fails {@code request}, or returns false if it must wait for {@code link}. */
   private boolean tryEndWait(UpdateRequest request, @Nullable SequencerLink link, long nowNanos) {
-    if (link != null && link.isFull(local.config.streamBufferBytes())) {
+    if (link != null && link.isFull(local.config)) {
       if (!request.isPastHalfDeadline(nowNanos)
           || (request.mayHaveApplied() && !request.hasOutcome())) {
         return false;
