@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One command: the options that its client chooses, and what became of it. */
 final class Command {
+  static final List<String> PLAIN_DELETE_NAMES = List.of("DEL", "UNLINK");
+
   final String name;
   final List<String> arguments = new ArrayList<>();
 

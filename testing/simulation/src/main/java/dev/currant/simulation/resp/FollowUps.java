@@ -66,7 +66,8 @@ final class FollowUps {
     int regionIndex = history.drawNode().getRegionIndex();
     boolean deletes = context.drawBoolean(history.cluster.getScenario().replicas.deleteProbability);
     Command secondRead =
-        new Command(deletes ? "UNLINK" : context.drawElement(List.of("GET", "EXISTS")));
+        new Command(
+            context.drawElement(deletes ? Command.PLAIN_DELETE_NAMES : List.of("GET", "EXISTS")));
     sendOnNewConnection(
         new Command("GET"),
         regionIndex,
@@ -119,7 +120,7 @@ final class FollowUps {
   private Command drawRead(Command answered) {
     if (answered.session == null
         && context.drawBoolean(history.cluster.getScenario().replicas.deleteProbability / 2)) {
-      return new Command("UNLINK");
+      return new Command(context.drawElement(Command.PLAIN_DELETE_NAMES));
     }
     Command read = new Command(context.drawBoolean(0.2) ? "CSCAN" : "CGET");
     read.session = answered.session;

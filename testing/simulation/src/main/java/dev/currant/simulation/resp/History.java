@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** All commands of a run. It checks each reply as it arrives, and the order of all at the end. */
@@ -176,8 +177,9 @@ public final class History {
           accesses.sort(Comparator.comparingLong(access -> access.command.sequence));
           // The higher indexes stand for the key counts of the shards.
           if (keyIndex < keys.size()) {
-            accesses.removeAll(ReplacedAccesses.findAccesses(commits, accesses));
-            new VersionResolver(commits).resolveVersions(accesses);
+            Set<KeyAccess> replaced = ReplacedAccesses.findAccesses(commits, accesses);
+            accesses.removeAll(replaced);
+            new VersionResolver(commits, replaced).resolveVersions(accesses);
           }
           accesses.removeIf(access -> access.minVersion == KeyAccess.NO_VERSION);
           accesses.forEach(History::checkUnreadWrite);

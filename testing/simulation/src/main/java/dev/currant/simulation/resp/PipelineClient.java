@@ -114,7 +114,10 @@ final class PipelineClient {
   private Command drawCommand() {
     String name = drawElement(commandNames);
     if (name.endsWith("SET") && context.drawBoolean(scenario.replicas.deleteProbability)) {
-      name = name.equals("CSET") ? "CDEL" : name.equals("CMSET") ? "CMDEL" : "UNLINK";
+      name =
+          name.startsWith("C")
+              ? name.replace("SET", "DEL")
+              : context.drawElement(Command.PLAIN_DELETE_NAMES);
     }
     Command command = new Command(name);
     if (command.takesOptions()) {
@@ -145,7 +148,7 @@ final class PipelineClient {
       new KeyCountCheck(history).addCommand(connection, command);
     } else {
       List<Integer> indexes = new ArrayList<>(List.of(keyIndex));
-      if (command.name.contains("M") || command.name.equals("UNLINK")) {
+      if (command.name.contains("M") || Command.PLAIN_DELETE_NAMES.contains(command.name)) {
         // A wide read takes several forwarded pages.
         int maxExtraCount = !command.isWrite() && context.drawBoolean(0.02) ? 100 : 3;
         IntStream.generate(keyIndexes).limit(context.drawUpTo(maxExtraCount)).forEach(indexes::add);

@@ -93,7 +93,7 @@ final class RecordedConnection {
           }
         }
       }
-      case "EXISTS", "UNLINK" -> {
+      case "EXISTS", "DEL", "UNLINK" -> {
         long count = reply.parseNumber();
         if (count == 0 || count == keyCount) {
           history.addAccess(

@@ -15,7 +15,7 @@ import java.util.Set;
 final class ReplacedAccesses {
   private static final int MIN_WRITE_COUNT = 4;
   private static final Set<String> PLAIN_COMMANDS =
-      Set.of("SET", "MSET", "UNLINK", "GET", "MGET", "EXISTS");
+      Set.of("SET", "MSET", "DEL", "UNLINK", "GET", "MGET", "EXISTS");
 
   private final CommitLog commits;
   private final Set<KeyAccess> replaced = new HashSet<>();

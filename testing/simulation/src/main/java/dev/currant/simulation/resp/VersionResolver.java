@@ -7,11 +7,16 @@ import dev.currant.simulation.resp.KeyAccess.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the versions of each access, and checks that its reply agrees with what was committed. */
-record VersionResolver(CommitLog commits) {
+/**
+ * Finds the versions of each access, and checks that its reply agrees with what was committed.
+ *
+ * @param replaced the {@link ReplacedAccesses} of the key
+ */
+record VersionResolver(CommitLog commits, Set<KeyAccess> replaced) {
   /** {@code accesses} are those of one key, in the order in which they were sent. */
   void resolveVersions(List<KeyAccess> accesses) {
     Map<Object, KeyAccess> successorsByOrder = new HashMap<>();
@@ -71,9 +76,9 @@ record VersionResolver(CommitLog commits) {
       }
       return;
     }
-    // The count of UNLINK precedes that command's own tombstone.
+    // The count of a delete precedes that command's own tombstone, if it has one.
     long endVersion =
-        read.command.isWrite()
+        read.command.isWrite() && !hasReplacedWrite(read.command)
             ? commits.findHighestVersion(
                 read.keyIndex,
                 commit ->
@@ -90,6 +95,10 @@ record VersionResolver(CommitLog commits) {
     if (read.present && read.maxVersion == 0) {
       throw new Violation("WRITTEN_VALUES", "the key has had no value: " + read);
     }
+  }
+
+  private boolean hasReplacedWrite(Command command) {
+    return replaced.stream().anyMatch(access -> !access.isRead() && access.command.equals(command));
   }
 
   private void resolveDelete(KeyAccess delete) {

@@ -159,7 +159,7 @@ final class RequestFaultTest {
       assertThat(read.resultNow()).hasToString("value");
 
       CompletableFuture<RespValue> count =
-          servers.sendCommand(servers.connectTo(deleterShardIndex, 0), "UNLINK", key);
+          servers.sendCommand(servers.connectTo(deleterShardIndex, 0), "DEL", key);
       servers.runUntilMillis(3400);
 
       assertThat(count.resultNow()).hasToString("1");
@@ -177,7 +177,7 @@ final class RequestFaultTest {
       RespConnection connection = servers.connectTo(1, 0);
       // The tombstone is the older row that a read without a token may return.
       var _ = servers.sendCommand(connection, "GET", key);
-      var _ = servers.sendCommand(connection, "UNLINK", key);
+      var _ = servers.sendCommand(connection, "DEL", key);
       servers.runUntilMillis(nowMillis);
       CompletableFuture<RespValue> write =
           servers.sendCommand(servers.connectTo(0, 0), "SET", key, "value");
@@ -189,7 +189,7 @@ final class RequestFaultTest {
       } while (!read.resultNow().toString().contains("value") && !write.isDone());
       assertThat(write).isNotDone();
 
-      CompletableFuture<RespValue> count = servers.sendCommand(connection, "UNLINK", key);
+      CompletableFuture<RespValue> count = servers.sendCommand(connection, "DEL", key);
       servers.runUntilMillis(4000);
 
       assertThat(count.resultNow()).hasToString("1");
