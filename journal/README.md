@@ -184,6 +184,11 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [An import stopped at a finalization](bug-1805-import-fails-at-finalization.md)
 - [A malformed hash failed its batch](bug-2200-malformed-hash-fails-its-batch.md)
 - [Promises that fixes had narrowed](narrowed-promises.md)
+- [A slightly wrong wall clock moved every expiry](bug-2404-slightly-wrong-clock-moves-expiry.md)
+- [Two voters follow a lagging wall clock](bug-2405-two-voters-follow-a-lagging-clock.md)
+- [A summed `DBSIZE` after a reverted shrink](bug-2320-summed-dbsize-after-a-reverted-shrink.md)
+- [A forged token delays no write](bug-1741-forged-token-delays-writes.md)
+- [Three limits that follow from the design](bug-1743-token-from-just-before-a-cut.md)
 - [`cluster_state` hid isolated voters](bug-2400-cluster-state-hides-isolated-voters.md)
 - [A name with `@shard` changed `DBSIZE`](bug-2401-shard-name-changes-dbsize.md)
 - [Updates and a small stream buffer](bug-2420-receipts-overflow-a-small-stream-buffer.md)

@@ -11,6 +11,7 @@
 | End the connection's renewals once it has read a row with a deadline | The lease before that read still runs for up to 14 ms. |
 | Refuse such a row as `FORWARDING_REQUIRED`, so that the client reads it again without caching it | It would keep the hits of other keys, for a second round trip. Not built. |
 
-**Not covered.** A node that has not yet raised its level, while another already accepts deadlines.
+**Bug 1725,** which a model found by reading. At level 1 such a client still got leases, and one of those could span the rise to level 2 and the deadline of a key that was written just then. No run showed that.
+A `LEASE` without `MAXVALUE` now gets 0 at every level. That costs a client of 0.2.0 its hits on nodes of this release before the finalization too. The case of level 1 in `LeaseCommandTest` failed without the fix.
 
 **Test.** `LeaseCommandTest`. `testing/reproductions/previous_near_cache_returns_expired_key.py` shows it end to end, and needs the jars of 0.2.0.

@@ -13,7 +13,8 @@ The wall clocks showed all 38 ms, but counted as impossible, because they were c
 
 ## What stays
 
-Each was seen in one altered seed. The first has no test.
+Each was seen in one altered seed.
 
 - **43008354.** One direction became faster and the other slower, both by exactly the stop. No sample or report changed, and the voter's first vote was converted 15 ms too early. Its new wall clock offset had probably not arrived yet.
+  In a unit test, the bound is right from the first status that has that offset. Before it, every packet equals that of a run without the stop, so no fix exists; neither half of the timing assumption holds then. `PeerClockTest` has that as an expected failure.
 - **43006676.** Two of three voters stopped together across a final deadline. The third reported the key as missing by their extrapolated clocks, and one of them returned the value on resuming, although the read had `CLOCK`. The code before bug 1113's fix fails it too. [Such a read now counts the lost time](expiry-design.md#other-findings). The seed has another course now, so `ExpiryPromiseTest` scripts that case, and passes at feature levels 2 and 3.

@@ -52,7 +52,7 @@ Seed 91000676 then returned a value 13 ms late: the bounds of an unmeasured or a
 
 **Cost**, by reasoning. While a voter lags, its reads at a deadline wait for that lag. If its wall clock leads by less than a link's delay, they wait for that lead, and its TTLs are that much longer. One voter whose time leads by over 20 ms now puts the whole shard on the [slower path](expiry-design.md#what-stays).
 
-**What stays**, by reasoning. Until a link is measured, a wall clock that is wrong by less than the link's delay looks right, and can move an expiry by its error. `ExpiryCheck` still allows that.
+**The remainder,** a wall clock that is wrong by less than a link's delay, was shown and fixed as [bug 2404](bug-2404-slightly-wrong-clock-moves-expiry.md).
 
 **Seeds** with expiring keys and the stricter check: 510 of the seeds 1,000 to 2,199 passed before the last change, and 118 of the seeds 0 to 299 after it. None of those failed.
 

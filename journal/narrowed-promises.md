@@ -50,7 +50,7 @@ Voters a and b start without c, and a's wall clock is 4 s ahead of b's. Only a's
 2. b's clock is wrong. The read should find the key missing.
 
 Release 0.3.0 chose one clock, and so deleted keys early or returned them late in one of the runs. The read now waits, and a new TTL counts from the later clock, so that no lock ends early.
-The test is `ExpiryInstantTest.knownIssueOneWrongClockFailsAReadAfterTwoVotersStartTogether`.
+The test is `ExpiryInstantTest.knownIssueOneWrongClockFailsAReadAfterTwoVotersStartTogether`. Two further breaches of this promise were found: [2404](bug-2404-slightly-wrong-clock-moves-expiry.md) is fixed, and [2405](bug-2405-two-voters-follow-a-lagging-clock.md) is open.
 
 ## Reads at a deadline
 

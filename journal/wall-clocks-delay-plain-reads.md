@@ -21,3 +21,6 @@ A larger difference is ignored. That would explain why the wait came and went as
 The product stays as it is: dropping either estimate would narrow the timing assumption, and give stale reads on an asymmetric link or with a wrong clock.
 The deployment guide already asked for NTP, but named only slower writes as the cost of going without. It and the runbook now name plain reads too.
 The benchmark's machines run chrony against the hub, which brought the differences under 0.3 ms within 12 s. [The rehearsal](scale-one-shard.md#third-rehearsal) has the runs before and after.
+
+## Test
+This is bug 1746. `DueTimeTest.knownIssueWallClockThatIsWrongByLessThanALinksDelaySlowsReads` shows it in virtual time, with an error of 25 ms.

@@ -271,7 +271,7 @@ final class PacketReceiver {
       }
       case CongestionNotice _ -> peer.pacer.recordCongestionNotice(nowNanos);
       case DeadlineClockReport report -> peer.recordDeadlineClockReport(report);
-      case HoldReport report -> peer.recordHoldReport(report, nowNanos);
+      case HoldReport report -> peer.recordHoldReport(header, report, nowNanos);
       case SequencerStatus status -> parts.sequencer.receiveStatus(peer, status, nowNanos);
       case DiskReport report -> parts.recovery.diskEvidence.receiveReport(peer, report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);

@@ -41,7 +41,7 @@ class RecentVersionsTest {
   @BeforeEach
   void installSettledRow() {
     clockNanos = NOW;
-    installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), NOW);
+    installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), NOW, NOW);
     store.installRow(createRow(0, KEY), (_, _, _) -> 0);
   }
 
@@ -54,7 +54,8 @@ class RecentVersionsTest {
         .isGreaterThanOrEqualTo(config.maxHoldNanos())
         .isGreaterThanOrEqualTo(VoteHold.START_HOLD_NANOS);
 
-    installs.receiveReport(new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), laterNanos);
+    installs.receiveReport(
+        new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false), laterNanos, laterNanos);
     assertThat(installs.computeSettleNanos(0)).isBetween(HOLD_NANOS, HOLD_NANOS + MILLISECOND);
   }
 
@@ -67,10 +68,28 @@ class RecentVersionsTest {
         .isGreaterThanOrEqualTo(installNanos + config.maxHoldNanos());
 
     long grownNanos = 2 * HOLD_NANOS;
-    installs.receiveReport(new HoldReport(grownNanos, grownNanos, 0, 0, false), installNanos + 1);
+    installs.receiveReport(
+        new HoldReport(grownNanos, grownNanos, 0, 0, false), installNanos + 1, installNanos + 1);
 
     assertThat(installs.computeSettleNanos(installNanos) - installNanos)
         .isBetween(grownNanos, grownNanos + MILLISECOND);
+  }
+
+  /** Bug 1722. The datagrams are delayed, and a catch-up is not. */
+  @Test
+  void reportThatWasSentBeforeARowDoesNotSettleIt() {
+    long firstNanos = NOW + 10 * MILLISECOND;
+    long secondNanos = NOW + 20 * MILLISECOND;
+    versions.recordInstallation(createRow(1, KEY), /* dueTime= */ null, firstNanos);
+    versions.recordInstallation(createRow(2, KEY), /* dueTime= */ null, secondNanos);
+    HoldReport report = new HoldReport(HOLD_NANOS, HOLD_NANOS, 0, 0, false);
+
+    installs.receiveReport(report, firstNanos + 1, secondNanos + 1);
+
+    assertThat(installs.computeSettleNanos(firstNanos) - firstNanos)
+        .isBetween(HOLD_NANOS, HOLD_NANOS + MILLISECOND);
+    assertThat(installs.computeSettleNanos(secondNanos) - secondNanos)
+        .isGreaterThanOrEqualTo(config.maxHoldNanos());
   }
 
   @Test

@@ -57,8 +57,10 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
   private long lastReportNanos = Times.DISTANT_PAST;
   private volatile long settleDelayNanos;
 
-  /** The first installation without a due time that no report has followed, if there is one. */
+  /** No later than the first installation without a due time that no report has followed. */
   private volatile long unreportedInstallNanos = Times.DISTANT_FUTURE;
+
+  private long lastUndatedInstallNanos = Times.DISTANT_PAST;
 
   private BitSet importingSlots = new BitSet();
 
@@ -103,9 +105,10 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
 
   /**
    * Notes a row without a due time. It may have come by another path than the report of its hold,
-   * so it gets the longest hold until the next report.
+   * so it gets the longest hold until a report arrives that was sent later.
    */
   void awaitReport(long nowNanos) {
+    lastUndatedInstallNanos = Math.max(lastUndatedInstallNanos, nowNanos);
     if (nowNanos < unreportedInstallNanos) {
       unreportedInstallNanos = nowNanos;
     }
@@ -220,11 +223,13 @@ public final class RecentInstalls implements SlotCopies.ImportListener {
         hasTokenlessReads);
   }
 
-  public void receiveReport(HoldReport report, long nowNanos) {
+  /** {@code sentNanos} is the earliest local time at which {@code report} can have been sent. */
+  public void receiveReport(HoldReport report, long sentNanos, long nowNanos) {
     lastReportNanos = nowNanos;
     recordKnownHolds(report.ownHoldNanos(), report.knownHoldNanos(), nowNanos);
-    if (unreportedInstallNanos != Times.DISTANT_FUTURE) {
-      unreportedInstallNanos = Times.DISTANT_FUTURE;
+    if (sentNanos > unreportedInstallNanos) {
+      unreportedInstallNanos =
+          sentNanos > lastUndatedInstallNanos ? Times.DISTANT_FUTURE : sentNanos;
     }
   }
 

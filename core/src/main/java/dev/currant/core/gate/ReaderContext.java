@@ -60,7 +60,7 @@ final class ReaderContext {
    * shard's time lags, a read waits for it rather than return the value after the deadline.
    */
   boolean mayUnixTimeHavePassed(long deadlineMillis, long nanos) {
-    return deadlineMillis <= shared.local.deadlineClock.getLatestUnixMillis(nanos);
+    return shared.local.deadlineClock.mayHavePassed(deadlineMillis, nanos);
   }
 
   /**

@@ -213,11 +213,15 @@ public final class Peer {
     return hasTokenlessReads;
   }
 
-  public void recordHoldReport(HoldReport report, long nowNanos) {
+  public void recordHoldReport(PacketHeader header, HoldReport report, long nowNanos) {
     hasTokenlessReads = report.hasTokenlessReads();
     excessMarginNanos = Math.clamp(report.excessMarginNanos(), 0, Times.SECOND);
     promisedHoldNanos = Math.clamp(report.promisedHoldNanos(), 0, local.config.maxHoldNanos());
-    local.recentInstalls.receiveReport(report, nowNanos);
+    long sentNanos =
+        clock.hasOffset(nowNanos)
+            ? header.sendNanos - clock.getHighestOffset(nowNanos)
+            : getEchoNanos();
+    local.recentInstalls.receiveReport(report, sentNanos, nowNanos);
   }
 
   public long getRoundTripNanos() {

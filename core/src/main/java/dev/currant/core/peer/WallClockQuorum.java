@@ -28,6 +28,12 @@ public final class WallClockQuorum {
   private final long[] highestOffsets;
   private final long[] estimatedOffsets;
 
+  /** As {@link #highestOffsets}, but the estimate while a stall has suspended a link's offset. */
+  private final long[] latestOffsets;
+
+  /** One bit per voter whose link this process has measured. */
+  private int measuredVoterMask;
+
   /** The deadline clock of a peer that served during this start, minus the local monotonic time. */
   private long peerUnixOffset = NO_OFFSET;
 
@@ -51,6 +57,7 @@ public final class WallClockQuorum {
     this.lowestOffsets = new long[local.config.replicaCount()];
     this.highestOffsets = new long[local.config.replicaCount()];
     this.estimatedOffsets = new long[local.config.replicaCount()];
+    this.latestOffsets = new long[local.config.replicaCount()];
   }
 
   /** A read replica takes the shard's time from the voters, and not from their wall clocks. */
@@ -83,6 +90,7 @@ public final class WallClockQuorum {
     boolean isRecovering = local.getState() == ReplicaState.RECOVERING;
     DeadlineClock clock = local.deadlineClock;
     clock.setPeerShardOffset(peerShardOffset);
+    clock.setHighestWallOffset(latestOffsets[majorityIndex]);
     if (peerUnixOffset != NO_OFFSET && isRecovering) {
       clock.stepToward(peerUnixOffset, estimates);
     } else if (clock.isResolved()
@@ -152,6 +160,7 @@ public final class WallClockQuorum {
       lowestOffsets[0] = localOffset;
       highestOffsets[0] = localOffset;
       estimatedOffsets[0] = localOffset;
+      latestOffsets[0] = localOffset;
       knownCount++;
     }
     for (Peer peer : peers) {
@@ -170,10 +179,14 @@ public final class WallClockQuorum {
             lowest <= localOffset && localOffset <= highest
                 ? localOffset
                 : lowest + Math.min(highest - lowest, peer.getRoundTripNanos()) / 2;
+        boolean hasOffset = peer.clock.hasOffset(nowNanos);
+        boolean isSuspended = !hasOffset && (measuredVoterMask & (1 << peer.index)) != 0;
+        latestOffsets[knownCount] = isSuspended ? estimatedOffsets[knownCount] : highest;
+        measuredVoterMask |= hasOffset ? 1 << peer.index : 0;
         if (status.voting()) {
           long wallLeadNanos = status.wallOffsetNanos() - status.shardOffsetNanos();
           // The estimate takes the lag of a peer's wall clock for a lead of its shard time.
-          long wallOffset = peer.clock.hasOffset(nowNanos) ? lowest : estimatedOffsets[knownCount];
+          long wallOffset = hasOffset ? lowest : estimatedOffsets[knownCount];
           peerShardOffset = Math.max(peerShardOffset, wallOffset - wallLeadNanos);
         }
         DeadlineClockReport report = peer.getDeadlineClockReport();
@@ -186,6 +199,7 @@ public final class WallClockQuorum {
     Arrays.sort(lowestOffsets, 0, knownCount);
     Arrays.sort(highestOffsets, 0, knownCount);
     Arrays.sort(estimatedOffsets, 0, knownCount);
+    Arrays.sort(latestOffsets, 0, knownCount);
     return knownCount;
   }
 

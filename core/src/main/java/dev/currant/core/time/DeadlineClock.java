@@ -51,6 +51,9 @@ public final class DeadlineClock {
   /** Exceeds {@link #unixOffsetNanos} only while the wall clocks leave the time uncertain. */
   private volatile long latestUnixOffsetNanos = UNKNOWN_OFFSET;
 
+  /** An upper bound of the time that a majority of the wall clocks has reached. */
+  private volatile long highestWallOffsetNanos = UNKNOWN_OFFSET;
+
   /** The highest shard time among the other voters. The local one can lag by a link's delay. */
   private volatile long peerShardOffsetNanos = UNKNOWN_OFFSET;
 
@@ -68,6 +71,11 @@ public final class DeadlineClock {
     peerShardOffsetNanos = offsetNanos;
   }
 
+  /** Sets the upper bound for {@link #mayHavePassed}. */
+  public void setHighestWallOffset(long offsetNanos) {
+    highestWallOffsetNanos = offsetNanos;
+  }
+
   /**
    * Keeps the time as far as {@code bounds} allow, so that the loss of a voter steps no clock. A
    * bound can be a link's delay away from the truth, so a clock that must step goes to the nearest
@@ -76,11 +84,25 @@ public final class DeadlineClock {
   public void adjustToWallClocks(WallOffsets bounds, WallOffsets estimates) {
     long shardOffsetNanos = Math.max(shardClock.getShardOffsetNanos(), peerShardOffsetNanos);
     long earlierNanos =
-        computeLeadMillis(shardOffsetNanos) == 0 ? shardOffsetNanos : unixOffsetNanos;
+        followsShardTime(shardOffsetNanos, bounds, estimates) ? shardOffsetNanos : unixOffsetNanos;
     long boundedNanos = bounds.clampOffset(earlierNanos);
     boolean mustStep =
         !isResolved || Math.abs(boundedNanos - earlierNanos) > HybridClock.MAX_FOLLOWING_LEAD_NANOS;
     setResolvedOffset(mustStep ? estimates.clampOffset(earlierNanos) : boundedNanos, estimates);
+  }
+
+  /**
+   * A local wall clock that leads by less than a link's delay seems to agree with the others, and
+   * the shard's time then seems to lag. Rows that store such a lag would expire early at all
+   * copies, so it counts only if the bounds prove it.
+   */
+  private boolean followsShardTime(
+      long shardOffsetNanos, WallOffsets bounds, WallOffsets estimates) {
+    long leadMillis = computeLeadMillis(shardOffsetNanos);
+    return leadMillis == 0
+        || (leadMillis < 0
+            && estimates.isNarrow()
+            && bounds.lowestNanos - shardOffsetNanos <= HybridClock.MAX_FOLLOWING_LEAD_NANOS);
   }
 
   /** Steps to {@code offsetNanos}, as far as {@code estimates} allow. */
@@ -145,6 +167,16 @@ public final class DeadlineClock {
   public long getLatestUnixMillis(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(
         Math.max(getUnixNanos(nanos), nanos + latestUnixOffsetNanos));
+  }
+
+  /**
+   * Returns whether a read at the monotonic time {@code nanos} must not return a value that has
+   * {@code deadlineMillis}. A local wall clock that lags by less than a link's delay seems to agree
+   * with the others, so their upper bound counts too.
+   */
+  public boolean mayHavePassed(long deadlineMillis, long nanos) {
+    return deadlineMillis <= getLatestUnixMillis(nanos)
+        || deadlineMillis <= TimeUnit.NANOSECONDS.toMillis(nanos + highestWallOffsetNanos);
   }
 
   /** Returns the shard's time minus the Unix time; 0 while the shard follows its wall clocks. */

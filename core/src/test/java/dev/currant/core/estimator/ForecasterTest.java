@@ -64,6 +64,17 @@ class ForecasterTest implements CalibrationStore {
     assertThat(computeWorstOverstatement(collectAnswers(rates, 60))).isGreaterThan(0.1);
   }
 
+  /** An expected failure of bug 1724. Sales begin during the gap, more often than before it. */
+  @Test
+  void knownIssueSalesThatBeginDuringTheGapOverstateTheConfidence() {
+    double[] rates = startPoissonWrites();
+    runSeconds(3_600);
+
+    Arrays.fill(rates, 0, KEY_COUNT / 10, 0.2);
+
+    assertThat(computeWorstOverstatement(collectAnswers(rates, 600))).isGreaterThan(0.02);
+  }
+
   @Test
   void foreseesPeriodicWrites() {
     startWrites(key -> rows[key].writeHistory == 0 ? random.nextDouble(300) : 300);

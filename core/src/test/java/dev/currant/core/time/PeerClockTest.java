@@ -203,6 +203,23 @@ class PeerClockTest {
         .isBetween(trueOffset - 2 * CLOCK_ERROR, trueOffset);
   }
 
+  /**
+   * An expected failure of bug 1303. Both clocks of the peer stop, and each direction of the link
+   * changes by as much, so every packet is the same as without the stop.
+   */
+  @Test
+  void knownIssueLowestOffsetMissesAPeersStopThatLinkChangesHideExactly() {
+    long stopNanos = 15 * MILLISECOND;
+    exchangeHeartbeats(SECOND, 17 * MILLISECOND, 17 * MILLISECOND, 0);
+    trueOffset -= stopNanos;
+
+    exchangeHeartbeats(HEARTBEAT, 2 * MILLISECOND, 32 * MILLISECOND, stopNanos);
+
+    assertThat(clock.hasOffset(nowNanos)).isTrue();
+    assertThat(clock.getLowestOffsetAtSample(trueOffset - 2 * MILLISECOND, nowNanos))
+        .isGreaterThan(trueOffset + CLOCK_ERROR);
+  }
+
   @Test
   void staysSuspendedUntilTheStreamHasPassedTheExchange() {
     exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);

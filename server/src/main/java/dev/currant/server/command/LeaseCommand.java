@@ -1,7 +1,6 @@
 package dev.currant.server.command;
 
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.spi.FeatureLevel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.server.request.LocalReplicaView;
@@ -21,11 +20,10 @@ final class LeaseCommand {
     }
     LeaseGrant grant = replica.reader().grantLease(session.leaseCursor, options);
     // A cache that is told no deadlines would return a row after its expiry, which is no change.
-    boolean mayMissExpiry =
-        !session.cachesAttributes && shard.hasFeatureLevel(FeatureLevel.RELEASE_0_3);
+    // That holds at level 1 too, since the level can rise during the lease.
     writer.writeArrayHeader(6);
     writer.writeInteger(grant.continuous() ? 1 : 0);
-    writer.writeInteger(mayMissExpiry ? 0 : grant.durationNanos());
+    writer.writeInteger(session.cachesAttributes ? grant.durationNanos() : 0);
     writer.writeVersion(grant.coveredClock());
     writer.writeBulk(LeaseGrant.encodeHashes(grant.changedHashes()));
     writer.writeBulk(LeaseGrant.encodeHashes(grant.excludedHashes()));

@@ -83,18 +83,20 @@ public final class SlotMap {
 
   /**
    * Returns the slots that a shard counts for a client that sums over its own slot map, which may
-   * have any age. A slot belongs to its initial shard while that has slots, and otherwise to shard
-   * 0, which is never removed.
+   * have any age. A slot belongs to its initial shard while that has a slot which has never moved,
+   * and so is in every map. Otherwise it belongs to shard 0, which is never removed.
    */
   public BitSet selectCountedSlots(int shardIndex) {
+    BitSet listedShards = new BitSet();
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      if (epochs[slot] == 0) {
+        listedShards.set(owners[slot]);
+      }
+    }
     BitSet slots = new BitSet();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       int initialIndex = initialOwners[slot];
-      boolean isInEveryMap =
-          initialIndex < shards.size()
-              && shards.get(initialIndex).addedStep() == 0
-              && !shards.get(initialIndex).slots().isEmpty();
-      slots.set(slot, shardIndex == (isInEveryMap ? initialIndex : 0));
+      slots.set(slot, shardIndex == (listedShards.get(initialIndex) ? initialIndex : 0));
     }
     return slots;
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.Slots;
 import dev.currant.server.config.Topology.SlotRange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +146,23 @@ class ReshardTopologyTest {
         .hasMessageContaining("takes slot 5 from shard 1, which does not own it");
     assertThatThrownBy(() -> applyNextStep(GROWN, 4, List.of(), FIRST_MOVE, FIRST_MOVE))
         .hasMessageContaining("is named twice");
+  }
+
+  /** Bug 2320. A client may have loaded its map while shard 1 had no slots. */
+  @Test
+  void shardThatWasWithoutSlotsCountsNoKeys() {
+    BitSet slots = SlotRange.buildSlotSet(INITIAL.shards().get(1).slots());
+    assertThat(new SlotMap(INITIAL).selectCountedSlots(1)).isEqualTo(slots);
+    Topology topology = INITIAL;
+
+    for (SlotMove move : List.of(new SlotMove(1, 1, 0, slots), new SlotMove(2, 0, 1, slots))) {
+      topology = applyNextStep(topology, 2, List.of(), move).completeMove(move);
+    }
+
+    SlotMap map = new SlotMap(topology);
+    assertThat(map.getOwner(Slots.SLOT_COUNT - 1)).isOne();
+    assertThat(map.selectCountedSlots(0).cardinality()).isEqualTo(Slots.SLOT_COUNT);
+    assertThat(map.selectCountedSlots(1).isEmpty()).isTrue();
   }
 
   private static Topology applyNextStep(

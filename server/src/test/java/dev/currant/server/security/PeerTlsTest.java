@@ -28,6 +28,12 @@ final class PeerTlsTest {
     assertThat(isDeliveredToB0(createSockets(secret, "a0").createSocket(1))).isTrue();
   }
 
+  /** An expected failure of bug 1740: the topology has no node of this id. */
+  @Test
+  void knownIssueRemovedNodeIsAcceptedUntilTheSecretIsRotated() throws Exception {
+    assertThat(isDeliveredToB0(createSockets(secret, "a0-r1").createSocket(1))).isTrue();
+  }
+
   @Test
   void serverWithAnotherSecretGetsNoData() throws Exception {
     assertThat(isDeliveredToB0(createSockets(otherSecret, "a0").createSocket(1))).isFalse();

@@ -69,6 +69,17 @@ class DueTimeTest {
     checkAllReads(shard);
   }
 
+  /** An expected failure of bug 1746: no read should be slow. */
+  @Test
+  void knownIssueWallClockThatIsWrongByLessThanALinksDelaySlowsReads() {
+    ScriptedShard shard = startShard();
+    shard.getNode(2).getClock().stepWallClock(-25 * MILLISECOND);
+    shard.runFor(5000);
+
+    assertThat(countSlowReads(shard, 400, VOTERS, VOTERS)).isPositive();
+    checkAllReads(shard);
+  }
+
   @Test
   void mostReadsFallBetweenTheSharedDueTimes() {
     ScriptedShard shard = startShard();

@@ -110,6 +110,48 @@ class ExpiryInstantTest {
     assertExpiryAt(writeKey(2000));
   }
 
+  /**
+   * Bugs 1911 and 2404. The error is below a link's delay, so no packet contradicts the wrong
+   * clock. Voter 1 is the sequencer.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "0, -30, false, true",
+    "2, -45, false, true",
+    "1, 30, false, true",
+    "1, -30, true, true",
+    "1, 45, true, true",
+    "1, 30, false, false",
+    "1, 45, true, false",
+    "1, -30, true, false"
+  })
+  void restartBesideASlightlyWrongWallClockMovesNoDeadline(
+      int nodeIndex, long errorMillis, boolean restartsAllVoters, boolean hasJitter) {
+    startShard(100);
+    shard.getNode(nodeIndex).getClock().stepWallClock(errorMillis * MILLISECOND);
+    List<Integer> restartedIndexes = restartsAllVoters ? List.of(0, 1, 2) : List.of(nodeIndex);
+    jitteredNodeIndexes = hasJitter ? restartedIndexes : List.of();
+    restartVoters(restartedIndexes.stream().mapToInt(Integer::intValue).toArray());
+
+    assertExpiryAt(writeKey(2000));
+    jitteredNodeIndexes = List.of();
+    assertExpiryAt(writeKey(2000));
+  }
+
+  /** An expected failure: see journal/bug-2405-two-voters-follow-a-lagging-clock.md. */
+  @Test
+  void knownIssueTwoVotersFollowALaggingWallClock() {
+    startShard(100);
+    shard.killNode(2, /* downMillis= */ 120_000);
+    shard.getNode(0).getClock().stepWallClock(-SECOND);
+    shard.runFor(60_000);
+    long deadlineMillis = writeKey(1000);
+    runFor(deadlineMillis + 15 - getWallMillis());
+
+    assertThat(shard.awaitSuccess(new ScriptedCounter(shard).startPlainRead(1)).row.copyValue())
+        .isNotNull();
+  }
+
   /** The deadline clock counts such a lead as none. */
   @ParameterizedTest
   @ValueSource(longs = {-15, 15})

@@ -62,6 +62,22 @@ final class FallbackTest {
     assertAnswer(sendTagged(reader, 99, "CGET", key, "FALLBACK", "90"), "new", "watermark");
   }
 
+  /** An expected failure of bug 1743. The session's row is long since in region c. */
+  @Test
+  void knownIssueSessionFailsAfterAReadInAnotherRegionJustBeforeTheCut() {
+    startServers();
+    // Region c still receives packets for 31 ms, which were sent before the cut.
+    runUntil(CUT_START_MILLIS + 10);
+    String token = getToken(sendTagged(writer, 2, "CGET", key));
+    runUntil(CUT_START_MILLIS + 2000);
+
+    RespValue reply =
+        sendTagged(
+            servers.connectTo(0, FAR_VOTER), 8, "CGET", key, "FALLBACK", "5", "SESSION", token);
+
+    assertThat(reply.getText()).startsWith("DEADLINE").contains("token");
+  }
+
   /** Bug 509. The row arrives so late that no clock from before the cut covers it. */
   @Test
   void readReplicaAcceptsTheTokensOfItsRegion() {
