@@ -227,7 +227,8 @@ public final class UpdateEvaluator {
   }
 
   private Decision decideRead(List<byte[]> fieldNames) {
-    long ttlMillis = deadlineMillis == NO_DEADLINE ? 0 : deadlineMillis - unixMillis;
+    // A key lives until the shard's time reaches its deadline, which unixMillis may have passed.
+    long ttlMillis = deadlineMillis == NO_DEADLINE ? 0 : Math.max(1, deadlineMillis - unixMillis);
     Status status = isHash ? Status.READ_HASH : Status.READ_STRING;
     byte[] readValue = fieldNames.isEmpty() || !hasValue() ? mergeFields() : copyFields(fieldNames);
     return new Decision(new UpdateReply(version, status, ttlMillis, readValue), null);

@@ -110,6 +110,19 @@ class UpdateEvaluatorTest {
     assertThat(HashCodec.decodeFields(encoded).get(encodeText("b"))).hasSize(128);
   }
 
+  /** Bug 2300: a TTL of 0 or -1 in the reply would stand for no deadline. */
+  @Test
+  void readOfAKeyWhoseDeadlineIsNotReachedYetHasAPositiveTtl() {
+    for (long ageMillis = 0; ageMillis < 3; ageMillis++) {
+      UpdateEvaluator evaluator = createEvaluator("v", NO_DEADLINE, NO_SEQUENCE);
+      evaluator.setReachedUnixMillis(STAMP_MILLIS - 10);
+      Expiry expiry = new Expiry(Expiry.Kind.ABSOLUTE, STAMP_MILLIS - ageMillis);
+      var _ = evaluator.applyUpdate(new Update.Expire(expiry, 0, false), STAMP);
+
+      assertThat(evaluator.applyUpdate(new Update.Read(List.of()), STAMP).number()).isOne();
+    }
+  }
+
   @Test
   void randomFieldUpdatesMatchAMapOfTheFields() {
     SplittableRandom random = new SplittableRandom(1);
