@@ -36,11 +36,16 @@ final class NearDeadlines {
    */
   boolean tryDeferCreation(Attempt attempt, Entry base, long nowNanos) {
     long remainingNanos = getDeadlineClock(base) - local.clock.getClockAt(nowNanos);
-    long updateNanos = ExpirySweeper.computeLeadNanos(peers, nowNanos);
+    long leadNanos = ExpirySweeper.computeLeadNanos(peers, nowNanos);
+    long quorumRoundTripNanos =
+        Math.min(peers.getLiveRoundTripNanos(nowNanos), peers.getLongestRoundTripNanos(nowNanos));
+    // The reply and the client's next update each wait for two round trips to a quorum.
+    long windowNanos = leadNanos + 4 * quorumRoundTripNanos;
+    long repetitionNanos = leadNanos + 2 * quorumRoundTripNanos;
     boolean isDeferred =
         local.expiryBound.isAdvancing()
-            && remainingNanos <= updateNanos
-            && remainingNanos + 2 * updateNanos < attempt.deadlineNanos - nowNanos
+            && remainingNanos <= windowNanos
+            && remainingNanos + repetitionNanos < attempt.deadlineNanos - nowNanos
             && attempt.updates.getLast() instanceof Update.Replace replace
             && restartsCounter(replace, base);
     if (isDeferred) {
