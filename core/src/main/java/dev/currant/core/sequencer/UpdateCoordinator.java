@@ -87,6 +87,7 @@ public final class UpdateCoordinator {
   private final Set<UpdateRequest> delayedRequests = new LinkedHashSet<>();
 
   private final DeferredRequests deferredRequests;
+  private final DeferredCreations deferredCreations = new DeferredCreations();
   private final @Nullable SequencerLink[] links;
   private long lastAttemptId;
 
@@ -166,6 +167,7 @@ public final class UpdateCoordinator {
         checkLink(link, peer, nowNanos);
       }
     }
+    deferredCreations.withdrawRequests(nowNanos);
     UpdateRequest repeated = deferredRequests.pollRequest(nowNanos);
     if (repeated != null) {
       enqueueRequest(repeated);
@@ -465,6 +467,7 @@ public final class UpdateCoordinator {
       case ANSWERED -> deliverReplies(request, sender, outcome, nowNanos);
       case REFUSED -> repeatRefusedRequest(request, outcome, nowNanos);
       case DEFERRED -> {
+        deferredCreations.addRequest(request);
         request.attemptId = 0;
         request.lastFailure = outcome.getMessage();
         scheduleAttempt(

@@ -129,6 +129,10 @@ final class UpdateRequest {
     return callback != null && callback.isAbandoned();
   }
 
+  boolean delaysRenewal() {
+    return callback != null && callback.delaysRenewal();
+  }
+
   boolean isAwaited() {
     return !hasOutcome() && !isAbandoned();
   }

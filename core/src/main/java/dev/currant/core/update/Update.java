@@ -26,6 +26,11 @@ public sealed interface Update {
     return false;
   }
 
+  /** Returns whether the update can change the deadline of a key that exists. */
+  default boolean renewsKey() {
+    return false;
+  }
+
   /** What {@link Replace} requires of the current value. The ordinals are in the peer protocol. */
   enum Condition {
     ALWAYS,
@@ -70,6 +75,11 @@ public sealed interface Update {
           && !returnsValue
           && expiry.kind() != Expiry.Kind.KEEP
           && expectedVersion == ANY_VERSION;
+    }
+
+    @Override
+    public boolean renewsKey() {
+      return value != null && condition != Condition.ABSENT && expiry.kind() != Expiry.Kind.KEEP;
     }
 
     @Override
@@ -128,6 +138,11 @@ public sealed interface Update {
     public static final int IF_DEADLINE = 2;
     public static final int IF_LATER = 4;
     public static final int IF_EARLIER = 8;
+
+    @Override
+    public boolean renewsKey() {
+      return expiry.kind() != Expiry.Kind.KEEP && (conditionMask & IF_NO_DEADLINE) == 0;
+    }
 
     @Override
     public int getSizeBytes() {

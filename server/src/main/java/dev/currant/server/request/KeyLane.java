@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.update.Update;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class KeyLane {
   private final ArrayDeque<Operation> runningReads = new ArrayDeque<>(0);
   private @Nullable Outcome newestRead;
   private int runningWriteCount;
+  private @Nullable Operation runningUpdate;
 
   /** The route on which a further write may join the running ones, or null. */
   private @Nullable WriteRoute openRoute;
@@ -79,6 +81,11 @@ final class KeyLane {
     operation.lane = this;
     operation.sequence = ++lastSequence;
     waiting.add(operation);
+    if (runningUpdate != null
+        && operation.updates != null
+        && operation.updates.stream().anyMatch(Update::renewsKey)) {
+      runningUpdate.delaysRenewal = true;
+    }
     if (operation.group != null && operation.sequence == 1) {
       collectingGroup = true;
       runner.executeTask(this::startFirstGroup);
@@ -122,6 +129,8 @@ final class KeyLane {
 
   private void endAttempt(Operation write) {
     write.running = false;
+    write.delaysRenewal = false;
+    runningUpdate = null;
     if (--runningWriteCount == 0 && !waiting.isEmpty()) {
       runner.beginPipeline();
     }
@@ -248,6 +257,7 @@ final class KeyLane {
     }
     Operation executed = write.group == null ? removePlainWrite() : removeGroup(write.group);
     executed.running = true;
+    runningUpdate = executed.group == null ? null : executed;
     executed.followsOwnWrite = write.followsOwnWrite;
     executed.startedEarly = runningWriteCount++ > 0;
     openRoute = route.keepsOrder() && !runsAlone && executed.run == null ? route : null;

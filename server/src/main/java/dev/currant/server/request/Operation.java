@@ -86,6 +86,9 @@ final class Operation {
   /** Whether an attempt of a {@link WriteRun} has started this operation's deadline. */
   boolean joinedRun;
 
+  /** Whether a renewal of the key has entered the lane during this update's attempt. */
+  volatile boolean delaysRenewal;
+
   /** Whether the local gate made this read wait for another replica. */
   boolean refused;
 

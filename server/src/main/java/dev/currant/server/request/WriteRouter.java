@@ -384,6 +384,11 @@ final class WriteRouter {
     }
 
     @Override
+    public boolean delaysRenewal() {
+      return write.delaysRenewal;
+    }
+
+    @Override
     public boolean isAbandoned() {
       return write.wasAbandoned();
     }
@@ -415,6 +420,9 @@ final class WriteRouter {
               () -> {
                 if (code == ErrorCode.UNAVAILABLE) {
                   handleLocalRefusal(write, message);
+                } else if (message.equals(WITHDRAWAL_MESSAGE)) {
+                  shard.beginPipeline();
+                  retryWrite(write);
                 } else {
                   finishAttempt(write, Outcome.createFailure(code, message));
                 }

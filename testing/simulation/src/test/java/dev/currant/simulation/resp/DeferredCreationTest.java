@@ -23,29 +23,32 @@ final class DeferredCreationTest {
     "false, holder, contender",
     "false, 17, 18",
     "true, holder, contender",
-    "true, 17, contender"
+    "true, 17, contender",
+    "true, 17, 18",
+    "true, 1, 1"
   })
   void renewalKeepsTheLock(boolean sharesConnection, String holderValue, String contenderValue) {
-    assertThat(renewLock(sharesConnection, holderValue, contenderValue))
+    assertThat(renewLock(/* shardIndex= */ 0, sharesConnection, holderValue, contenderValue))
         .containsExactly(null, "OK");
   }
 
   /** An expected failure: the lock looks like a counter, and the renewal should get OK. */
   @Test
-  void knownIssueRenewalOnTheSameConnectionLosesALockWithIntegerValues() {
-    assertThat(renewLock(/* sharesConnection= */ true, "17", "18")).containsExactly("OK", null);
+  void knownIssueForwardedRenewalOnTheSameConnectionLosesALockWithIntegerValues() {
+    assertThat(renewLock(/* shardIndex= */ 1, /* sharesConnection= */ true, "17", "18"))
+        .containsExactly("OK", null);
   }
 
   /** Returns the replies to the contender, and to a renewal 230 ms before the deadline. */
   private static List<@Nullable String> renewLock(
-      boolean sharesConnection, String holderValue, String contenderValue) {
+      int shardIndex, boolean sharesConnection, String holderValue, String contenderValue) {
     Scenario replicas = new Scenario(1, 3, 2);
     replicas.setRoundTripsMillis(12, 70, 62);
     try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
       servers.runUntilMillis(2000);
       String key = servers.findKey(0);
-      RespConnection holder = servers.connectTo(0, 1);
-      RespConnection contender = sharesConnection ? holder : servers.connectTo(0, 1);
+      RespConnection holder = servers.connectTo(shardIndex, 1);
+      RespConnection contender = sharesConnection ? holder : servers.connectTo(shardIndex, 1);
       long unixMillis = MachineClock.EPOCH_NANOS / MILLISECOND + DEADLINE_MILLIS;
       var _ = servers.sendCommand(holder, "SET", key, holderValue, "PXAT", "" + unixMillis);
 
