@@ -5,6 +5,8 @@ const Redis = require("ioredis");
 async function runExample(port) {
   const client = new Redis.Cluster([{ host: "127.0.0.1", port }], {
     retryDelayOnFailover: 0,
+    // Nodes send no MOVED, so nothing else makes the client reconnect to a restarted one.
+    slotsRefreshInterval: 1000,
     redisOptions: { autoResendUnfulfilledCommands: false },
   });
   try {

@@ -18,7 +18,8 @@ else:
     RedisCluster.RedisClusterRequestTTL = 1
     options = {"cluster_error_retry_attempts": 1}
 
-client = RedisCluster("127.0.0.1", int(sys.argv[1]), decode_responses=True, **options)
+# By default, the client forgets a seed node that was down when it last loaded the slot map.
+client = RedisCluster("127.0.0.1", int(sys.argv[1]), decode_responses=True, dynamic_startup_nodes=False, **options)
 pipeline = client.pipeline()
 pipeline.execute_command("CSET", "item:python", "19.99")
 [(version, token)] = pipeline.execute()
