@@ -167,6 +167,11 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 
 - [`CHANGES` showed a write before `GET` did](bug-changes-precede-plain-reads.md)
 - [Concurrent `DEL`s both return 1](bug-1723-concurrent-deletes-both-count.md)
+- [A rate limiter loses its TTL without a near voter](bug-2322-rate-limiter-loses-its-ttl.md)
+- [A grouped `PTTL` reports no deadline](bug-2300-grouped-pttl-reports-no-deadline.md)
+- [redis-py forgets a restarted voter](bug-2321-redis-py-forgets-a-restarted-voter.md)
+- [ioredis drops a restarted node](bug-2323-ioredis-drops-a-restarted-node.md)
+- [Requests fail at a faulty voter](bug-1744-requests-fail-at-a-faulty-voter.md)
 - [Deletes of large values get `BUSY`](bug-2061-deletes-of-large-values-get-busy.md)
 - [A client that reads no replies delays drains](bug-2220-stalled-client-delays-drains.md)
 - [An `@shard` scan at a node that missed a move](bug-1726-shard-scan-at-a-node-that-missed-a-move.md)

@@ -49,4 +49,4 @@ A burst that both builds serve takes longer. Two alternating runs each, in ms un
 | 10 of 1 MB | 351, 410 | 467, 473 |
 
 ## Tests
-`LargeUpdateTest` and `LargeUpdateReplyTest`. The simulation still has no heap limit and no cost for evaluation.
+`LargeUpdateTest` and `LargeUpdateReplyTest`. The former has what stays as an expected failure: with a sequencer that stalls for 150 of every 200 ms, 44 of 400 updates got `UNKNOWN`. The simulation still has no heap limit and no cost for evaluation.

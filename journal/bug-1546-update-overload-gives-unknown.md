@@ -38,6 +38,18 @@ Three voters with 1 GiB heaps and one core each, which the JIT compiler and the 
 - A link that becomes 60 ms slower counts as a queue for 5 to 10 s. By reasoning, a voter then has only 256 attempts in flight instead of 1,024.
 - A burst of over about 250 keys is paced, at 12,000 to 15,000 a second at these round trips.
 
+## Cold nodes
+One run of this bug's script refused 43% of 6,000 `INCR`/s on nodes that had just started, which looked like a regression. These runs alternated three builds, with the three voters, the link emulator and the load on four cores.
+Each has the failed share of the first 8 s at that rate. In the next 8 s, no run failed any.
+
+| Build | Failed | Most errors |
+|---|---|---|
+| 0.3.0 | 76%, 81% | `UNKNOWN` |
+| a2d4aa33, before the pacing | 15%, 39% | `BUSY` |
+| 12465286, with it | 25%, 35% | `BUSY` |
+
+So admission control did not cause it, and two runs cannot tell the last two builds apart. The likely cause is the JIT compiler: the warm-up sends only about a thousand updates, all tagged and on 24 keys.
+
 ## What stays
 A thread that stalls for 50 ms or more still causes repetitions, and under overload some of those outlast their deadline. With cold nodes on a busy machine, 7% of 30,000 `SET`/s got `UNKNOWN` in one second of eight.
 In virtual time, three senders at round trips of 6 ms also overload the voter that is not the sequencer, which no window watches: 0.5% get `UNKNOWN`. Watching it would let one slow voter limit all updates.

@@ -15,4 +15,4 @@ The first step of [bug 401](bug-401-map-reload-reorders-writes.md)'s fix made th
 
 **Cost.** By reasoning, if the target of such a write dies, `UNKNOWN` comes at the deadline instead of after half of it.
 
-**Test.** `ForwardedWriteOrderTest.moveFailsNoForwardedWriteOfAHotKey`.
+**Test.** `ForwardedWriteOrderTest.moveFailsNoForwardedWriteOfAHotKey`. Its expected failure shows what stays, at round trips of 200 ms.

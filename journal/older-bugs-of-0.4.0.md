@@ -68,4 +68,4 @@ No tester has attacked the fixes in this table, nor those of 581, 585, 830, 1190
 ## Not done
 
 No run at full size, so the further fixes of 1900 and 1901 are shown only on one machine. No promise check, no run on two cores, and no whole run of the planted bugs.
-Cold nodes refused 43% of 6,000 `INCR`/s in one run of the script of 1546; without a baseline, that may be a regression.
+Cold nodes refused 43% of 6,000 `INCR`/s in one run of the script of 1546. [A later comparison](bug-1546-update-overload-gives-unknown.md#cold-nodes) found no regression.

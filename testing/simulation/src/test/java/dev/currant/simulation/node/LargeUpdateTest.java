@@ -83,6 +83,23 @@ class LargeUpdateTest {
     assertThat(countOutcomes()).containsOnlyKeys("OK");
   }
 
+  /** An expected failure of bug 1540: the excess should get only {@code BUSY}. */
+  @Test
+  void knownIssueUpdatesOfALargeRowGetUnknownAtAStallingSequencer() {
+    writeLargeValue(FIRST_KEY_INDEX);
+
+    for (int stallCount = 0; stallCount < 8; stallCount++) {
+      for (int index = 0; index < 50; index++) {
+        startUpdate((SEQUENCER_INDEX + 1) % 3, FIRST_KEY_INDEX, RENEWAL, new RequestOptions());
+      }
+      shard.runFor(50);
+      shard.pauseReplicaThread(SEQUENCER_INDEX, 150);
+      shard.runFor(150);
+    }
+
+    assertThat(countOutcomes()).containsKeys("OK", "UNKNOWN");
+  }
+
   /** Also checks that small updates succeed meanwhile, and a large one afterwards. */
   private void assertOnlyExcessFails(int nodeIndex) {
     List<CompletableFuture<UpdateReply>> increments = new ArrayList<>();

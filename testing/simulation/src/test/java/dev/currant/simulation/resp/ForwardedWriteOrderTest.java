@@ -140,6 +140,22 @@ final class ForwardedWriteOrderTest {
   @CsvSource({"1, 2, 70", "12, 0, 100", "12, 2, 120"})
   void moveFailsNoForwardedWriteOfAHotKey(
       int connectionCount, int regionIndex, int roundTripMillis) {
+    assertThat(listErrorsDuringMove(connectionCount, regionIndex, roundTripMillis)).isEmpty();
+  }
+
+  /** An expected failure of bug 1663: the handoff and one write outlast the default deadline. */
+  @Test
+  void knownIssueMoveFailsForwardedWritesAtLongRoundTrips() {
+    assertThat(
+            listErrorsDuringMove(
+                /* connectionCount= */ 12, /* regionIndex= */ 2, /* roundTripMillis= */ 200))
+        .isNotEmpty()
+        .isSubsetOf("UNAVAILABLE", "UNKNOWN");
+  }
+
+  /** Returns the distinct replies other than {@code OK}, each by its first word. */
+  private static List<String> listErrorsDuringMove(
+      int connectionCount, int regionIndex, int roundTripMillis) {
     ServerScenario scenario = createScenario();
     scenario.replicas.setRoundTripsMillis(roundTripMillis / 2.0, roundTripMillis, roundTripMillis);
     try (ScriptedServers servers = startMove(scenario)) {
@@ -155,8 +171,12 @@ final class ForwardedWriteOrderTest {
       }
       servers.runUntilMillis(8000);
 
-      assertThat(replies.stream().map(reply -> reply.resultNow().toString()).distinct())
-          .containsExactly("OK");
+      return replies.stream()
+          .map(CompletableFuture::resultNow)
+          .map(reply -> reply.isError() ? reply.getErrorName() : reply.toString())
+          .filter(reply -> !reply.equals("OK"))
+          .distinct()
+          .toList();
     }
   }
 
