@@ -55,3 +55,8 @@ Reasoned: a hash table operation per write and per received row. When all links 
 overwrites their key meanwhile. A batch that is not staged takes one more round trip.
 
 In a model tester's run with six writers per region on one key, each sudden slowing of c's links gave 6 `UNKNOWN` replies, and none at 9bc03b84.
+
+## A check that was stricter than the promise
+Seed 92001121, one of 1,300 new seeds at `12465286`, reported a stale read by watermark. Two voters had stopped all their clocks for the same 142 ms, and the reader's link to the third was cut.
+That is the case above, in which no packet can reveal the stop. The simulation ended its exemption at the first packet from any peer, whereas the guarantee names a peer that kept running.
+It now ignores the packets of a peer whose stop ended at the same instant. The seed takes the same course and passes.

@@ -108,6 +108,7 @@ public final class NodeProcess {
 
     Node peer = shard.getNode(peerIndex);
     long sendNanos = context.getNowNanos();
+    long stopEndNanos = node.getClock().getStopEndNanos();
     shard
         .getNetwork()
         .sendDatagram(
@@ -115,7 +116,7 @@ public final class NodeProcess {
             peerIndex,
             packet,
             length,
-            copy -> deliverPacket(peer, copy, sendNanos));
+            copy -> deliverPacket(peer, copy, sendNanos, stopEndNanos));
   }
 
   /** The rows can be lost or late, and can reach a later incarnation of the peer. */
@@ -139,13 +140,18 @@ public final class NodeProcess {
     context.events().scheduleAfter(delayNanos, delivery);
   }
 
-  private static void deliverPacket(Node receiver, byte[] packet, long sendNanos) {
+  private static void deliverPacket(
+      Node receiver, byte[] packet, long sendNanos, long senderStopEndNanos) {
     NodeProcess process = receiver.getProcess();
     if (process != null) {
       process.replicaThread.offerInput(
           () -> {
             process.replica.receivePacket(packet, packet.length);
-            process.newestPacketSendNanos = Math.max(process.newestPacketSendNanos, sendNanos);
+            // A sender that shared the receiver's stop did not keep running, so it cannot reveal
+            // it.
+            if (senderStopEndNanos != receiver.getClock().getStopEndNanos()) {
+              process.newestPacketSendNanos = Math.max(process.newestPacketSendNanos, sendNanos);
+            }
           });
     }
   }
