@@ -93,11 +93,12 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
           handler
               .handshakeFuture()
               .addListener(
-                  handshake -> {
-                    if (handshake.isSuccess()) {
+                  _ -> {
+                    if (PeerTls.hasVerifiedPeer(handler)) {
                       tls.authenticateNode(connection, handler.engine().getSession());
                     } else {
                       connection.reportRefusal();
+                      connection.closeImmediately();
                     }
                   });
       return handler;

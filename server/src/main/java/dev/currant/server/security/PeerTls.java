@@ -19,6 +19,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.slf4j.Logger;
@@ -101,6 +102,19 @@ public final class PeerTls {
 
   public SslHandler createForwardingServer() {
     return createHandler(false, localNodeId);
+  }
+
+  /**
+   * Returns whether the handshake has verified the peer's certificate. Netty also reports success
+   * for one that the peer has cancelled, after which the connection carries no data.
+   */
+  public static boolean hasVerifiedPeer(SslHandler handler) {
+    try {
+      return handler.handshakeFuture().isSuccess()
+          && handler.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException exception) {
+      return false;
+    }
   }
 
   /** Returns the sockets of bulk transfers, given a live list of the node ids by replica index. */

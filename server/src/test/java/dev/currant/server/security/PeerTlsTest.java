@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.storage.peer.PeerSockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +18,8 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PeerTlsTest {
   private static final int REQUEST_BYTE = 7;
@@ -77,6 +82,41 @@ final class PeerTlsTest {
         assertThatThrownBy(() -> accepted.getOutputStream().write(REQUEST_BYTE))
             .isInstanceOf(IOException.class);
       }
+    }
+  }
+
+  /** Bug 1742. A client that cancels has received only the ServerHello. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handshakeThatTheClientCancelsVerifiesNoPeer(boolean cancels) {
+    SslHandler serverHandler =
+        new PeerTls(List.of(secret), "b0", Runnable::run).createForwardingServer();
+    EmbeddedChannel server = new EmbeddedChannel(serverHandler);
+    EmbeddedChannel client =
+        new EmbeddedChannel(
+            new PeerTls(List.of(secret), "a0", Runnable::run).createForwardingClient("b0"));
+    deliverRecords(client, server);
+    if (cancels) {
+      ByteBuf flight = server.readOutbound();
+      // A record has a header of 5 bytes, which ends with its length.
+      client.writeInbound(flight.slice(0, 5 + flight.getUnsignedShort(3)));
+      client.runPendingTasks();
+      var _ = client.close();
+    } else {
+      deliverRecords(server, client);
+    }
+    deliverRecords(client, server);
+
+    assertThat(serverHandler.handshakeFuture().isDone()).isTrue();
+    assertThat(PeerTls.hasVerifiedPeer(serverHandler)).isEqualTo(!cancels);
+    client.finishAndReleaseAll();
+    server.finishAndReleaseAll();
+  }
+
+  private static void deliverRecords(EmbeddedChannel sender, EmbeddedChannel receiver) {
+    for (Object data = sender.readOutbound(); data != null; data = sender.readOutbound()) {
+      receiver.writeInbound(data);
+      receiver.runPendingTasks();
     }
   }
 
