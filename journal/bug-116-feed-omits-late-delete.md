@@ -11,6 +11,6 @@
 **Failed attempt.** The source passed on the last time at which it had installed an entry up to the destination's bound (7550588e). That time is never before the voter's start.
 The model tester of these fixes showed that it brought bug 60 back, and that one restart expired a cursor at 16 of 3,600 s. Bug 60's script had not been rerun.
 
-**Test.** `MissedMoveTest.lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap`. `cursorSurvivesARestartAndAShrinkAfterAPurge` fails with the first attempt.
+**Test.** `MissedMoveTest.lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap`. It gives the source a late delete as a catch-up does, and fails if the destination removes the tombstone at once. Its first form needed a write that a stopping quorum left unknown, and skipped itself once such writes were refused. `cursorSurvivesARestartAndAShrinkAfterAPurge` fails with the first attempt.
 
 **Cost.** As for [bug 60](bug-60-cursor-expires-after-two-moves.md): tombstones stay for up to one more retention after a move.

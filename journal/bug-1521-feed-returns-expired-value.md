@@ -23,7 +23,7 @@ Until then the pass has no end, and the cursor keeps its start time in the field
 **Cost.** While keys expire, a pass takes up to one update's latency longer, and after a mass expiry it lasts until the sweep ends. Its pages keep coming meanwhile.
 If no tombstone is written for half of the request's deadline, as without a write quorum, the page gets `UNAVAILABLE`.
 
-**What stays**, by reading. The index lacks the rows of a snapshot for some seconds after its import, so a pass at that node can miss their expiries; the next pass has them.
-Keeping the pass open until the index is complete would fail the feed after every move, for as long as a third of a core needs to scan the moved rows. That was not built.
+**What stays.** The index lacks the rows of a snapshot for some seconds after its import, so a pass at that node can miss their expiries; the next pass has them.
+Keeping the pass open until the index is complete would fail the feed after every move, for as long as a third of a core needs to scan the moved rows. That was not built. `DeadlineIndexTest.knownIssueImportedRowIsNotOverdueUntilItIsIndexed` shows the gap.
 
 **Tests.** `ExpiredRowPageTest` and `DeadlineIndexTest`.

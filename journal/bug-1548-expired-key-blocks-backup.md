@@ -13,8 +13,8 @@ Returning the row with its past deadline was the other option. A restore drops s
 
 The first fix left out the feed, which had just begun to read overdue rows too, so one expired key stopped it (bug 1701, found by a model that checked the fixes). The feed now returns its backlog. No pass is caught up until the tombstones are written.
 
-**What stays**, by reading. Such a scan is not ordered with later reads: if most wall clocks step back before the quorum returns, the omitted key can be read again.
-At 3 of 4 or 4 of 5 voters, a renewal with an unknown outcome may be reserved only at other voters.
+**What stays.** Such a scan is not ordered with later reads: if most wall clocks step back before the quorum returns, the omitted key can be read again (`knownIssueOmittedKeyReturnsAfterTheWallClocksStepBack`). Only a quorum could record the expiry for all voters, so the alternative is to fail the backup.
+By reading, at 3 of 4 or 4 of 5 voters, a renewal with an unknown outcome may be reserved only at other voters.
 
 **Test.** `ExpiredRowPageTest`.
 

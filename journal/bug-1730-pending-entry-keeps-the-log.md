@@ -10,6 +10,6 @@
 
 **Rejected,** by reasoning: a timer alone. A voter without a quorum would log its pending writes for ever, and so evict the log that cursors need.
 
-**Tests.** `PendingEntryLogTest.pendingEntryMovesToALaterBatchWhileTheLogGrows` fails without the fix. `ReservationTableTest` covers reservations, and `RecoveryTest.retentionBoundsTheLogButKeepsPendingEntries` the deletion. No stalled handoff was run on real processes.
+**Tests.** `PendingEntryLogTest.pendingEntryMovesToALaterBatchWhileTheLogGrows` fails without the fix. So does `pendingEntryKeepsABoundedPartOfTheLog`, in which the entry keeps under 18 of 100 MiB. `RecoveryTest.pendingEntryThatIsListedAgainReleasesTheEarlierLog` checks the size of the real log. `ReservationTableTest` covers reservations, and `RecoveryTest.retentionBoundsTheLogButKeepsPendingEntries` the deletion. No stalled handoff was run on real processes.
 
 **Cost,** by reasoning. Nothing while entries commit within 5 s.

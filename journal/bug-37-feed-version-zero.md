@@ -8,6 +8,6 @@
 
 **Fix.** `MovedChanges` gives every row without a value the higher of both bounds, as a read does, from the log and from the scan.
 
-**Test.** `MissedMoveTest.changesReportThePurgeBoundOfTheFormerOwner`.
+**Test.** `MissedMoveTest.changesReportThePurgeBoundOfTheFormerOwner` fails without the inherited bound. It builds the cursor of a late catch-up from two real ones, so it depends on no timing.
 
 **Cost.** None expected; not measured.

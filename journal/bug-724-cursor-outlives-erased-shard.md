@@ -8,7 +8,8 @@
 
 **A wrong plan** was a third cursor format. The Java client of 0.3.0 parses cursors to route them, and would refuse it. The tags therefore look like positions of a completed pass, which earlier nodes ignore and drop. That needs no feature level.
 
-**What stays.** Only the clocks judge a cursor that a node of 0.3.0 answered last, or whose slots have moved twice since its last use.
+**What stays.** Only the clocks judge a cursor that a node of 0.3.0 answered last, or whose slots have moved twice since its last use. `LostWritesTest.knownIssueLeadingCursorOutlivesAnErasureAndTwoMoves` shows the latter.
+The [slots' losses](bug-2046-import-misses-loss-in-removed-shard.md) do not help: a cursor does not name its shard, so a loss of the owner in between, however old, would expire it too.
 
 **Tests.** `LostWritesTest.changesCursorExpiresAtAnErasure` fails without the tags if the erased shard's clock led, with and without a move. `testing/reproductions/cursor_outlives_erased_shard.py` has the first case.
 

@@ -6,6 +6,7 @@ import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,31 @@ class PendingEntryLogTest {
         .hasSize(2)
         .endsWith(batches.getLast().oldestPendingClock());
     assertThat(batches.getLast().oldestPendingClock()).isGreaterThan(clock);
+  }
+
+  /** The log may delete the batches before {@code oldestPendingClock}. */
+  @Test
+  void pendingEntryKeepsABoundedPartOfTheLog() {
+    long clock = host.replica.getShardClock();
+    byte[] value = new byte[1 << 20];
+    for (int index = 0; index < 100; index++) {
+      Entry row = new Entry(shard.createValue(8), value, clock - 20 * Times.SECOND + 8L * index);
+      host.replica.repairRows(List.of(row), clock, clock, () -> {});
+      shard.runSteps(4000);
+
+      assertThat(measureLogBytesFrom(batches.getLast().oldestPendingClock())).isLessThan(18 << 20);
+    }
+
+    assertThat(measureLogBytesFrom(0)).isGreaterThan(100 << 20);
+    assertThat(listClocksWithPendingEntries()).endsWith(batches.getLast().oldestPendingClock());
+  }
+
+  private long measureLogBytesFrom(long clock) {
+    return batches.stream()
+        .filter(batch -> batch.clock() >= clock)
+        .flatMap(batch -> batch.committedEntries().stream())
+        .mapToLong(Payload::getSizeBytes)
+        .sum();
   }
 
   @Test

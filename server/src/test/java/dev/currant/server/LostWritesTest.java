@@ -103,6 +103,36 @@ class LostWritesTest {
   @ParameterizedTest
   @CsvSource({"0, false", "3600, false", "3600, true"})
   void changesCursorExpiresAtAnErasure(int leadSeconds, boolean movesSlots) throws Exception {
+    String cursor = eraseShardAfterACursor(leadSeconds);
+    if (movesSlots) {
+      moveAllSlotsToShardZero();
+    }
+
+    waitUntil("the expiry", () -> readChanges(cursor).toString().contains("cursor has expired"));
+  }
+
+  /** An expected failure of bug 724: the cursor should expire after two moves too. */
+  @Test
+  void knownIssueLeadingCursorOutlivesAnErasureAndTwoMoves() throws Exception {
+    String cursor = eraseShardAfterACursor(/* leadSeconds= */ 3600);
+    BitSet slots = moveAllSlotsToShardZero();
+    moveSlots(new SlotMove(2, 0, 1, slots));
+    ReplicaInstance instance = cluster.getNode("b1").getSupervisor().getInstance();
+    instance.repairRows(List.of(), instance.getClock() + TimeUnit.HOURS.toNanos(2), 0, () -> {});
+    Object[] reply = new Object[1];
+
+    waitUntil(
+        "a page or the expiry",
+        () -> {
+          reply[0] = readChanges(cursor);
+          return !reply[0].toString().startsWith("-UNAVAILABLE");
+        });
+
+    assertThat(reply[0]).isInstanceOf(List.class);
+  }
+
+  /** Returns a cursor whose next range is that of the erased shard. */
+  private String eraseShardAfterACursor(int leadSeconds) throws Exception {
     cluster.close();
     Path root = directory.resolve("erased");
     cluster = new TestCluster(root, List.of("b"), 2, Map.of()).startAllNodes();
@@ -125,11 +155,7 @@ class LostWritesTest {
     cluster.startNode("b1");
     cluster.forceShard(1);
     cluster.waitUntilWritable("b1");
-    if (movesSlots) {
-      moveAllSlotsToShardZero();
-    }
-
-    waitUntil("the expiry", () -> readChanges(cursor[0]).toString().contains("cursor has expired"));
+    return cursor[0];
   }
 
   /** Bug 2046. */
@@ -229,14 +255,27 @@ class LostWritesTest {
     return List.copyOf(TestClient.castList(reply[0]).subList(0, 2));
   }
 
-  private void moveAllSlotsToShardZero() throws Exception {
+  private BitSet moveAllSlotsToShardZero() throws Exception {
     BitSet slots = Topology.SlotRange.buildSlotSet(cluster.getTopology().shards().get(1).slots());
-    SlotMove move = new SlotMove(1, 1, 0, slots);
+    moveSlots(new SlotMove(1, 1, 0, slots));
+    return slots;
+  }
+
+  private void moveSlots(SlotMove move) throws Exception {
+    Topology topology = cluster.getTopology();
+    for (SlotMove previousMove : topology.listActiveMoves()) {
+      topology = topology.completeMove(previousMove);
+    }
     cluster.setTopology(
-        cluster.getTopology().applyStep(new ReshardStep(1, 0, 2, List.of(), List.of(move))));
+        topology.applyStep(new ReshardStep(move.epoch(), 0, 2, List.of(), List.of(move))));
     cluster.sendTopology("b0");
     cluster.sendTopology("b1");
-    SlotAccess access = cluster.getNode("b0").getSupervisor().getInstance().getSlotAccess();
+    SlotAccess access =
+        cluster
+            .getNode("b" + move.destinationShard())
+            .getSupervisor()
+            .getInstance()
+            .getSlotAccess();
     waitUntil("the move ends", () -> move.equals(access.findCompletedMove()));
   }
 

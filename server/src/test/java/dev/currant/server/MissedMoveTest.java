@@ -1,14 +1,16 @@
 package dev.currant.server;
 
 import static dev.currant.server.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ChangePosition;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.ReshardStep;
@@ -16,6 +18,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.InitAction;
 import dev.currant.server.membership.Membership;
+import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.security.SecretFiles;
 import dev.currant.storage.InitMarker;
 import dev.currant.storage.io.DurableFiles;
@@ -190,66 +193,75 @@ final class MissedMoveTest {
     assertThat(versionsByKey).containsOnlyKeys(KEY);
   }
 
-  /** Voter c1 logs the delete after the cursor, in its catch-up. */
+  /**
+   * Bug 37. Only the source purges. The cursor has a clock from after the purge, but a log position
+   * from before the delete, as if a catch-up had logged that late.
+   */
   @Test
   void changesReportThePurgeBoundOfTheFormerOwner() throws Exception {
-    settings.put("tombstone_retention_s", "8");
-    startCluster(THREE_REGIONS);
-    cluster.stopNode("b0");
-    cluster.stopNode("c1");
-    String version = (String) runRequest("a1", "CDEL", KEY).getFirst();
-    waitUntil(
-        "the purge is due", () -> Double.parseDouble(getField("a1", "purge_overdue_seconds")) > 2);
-    String cursor = readChanges("c0", "NOW", new HashMap<>());
-    startServingNode("c1");
-    waitUntil("the purge", () -> !runRequest("c1", "CGET", KEY).get(1).equals(version));
-    String shardCursor = (String) runRequest("c0", "CHANGES", cursor).getFirst();
-    assertThat(getText("c1", "CHANGES", shardCursor)).doesNotContain(version);
-    waitUntil(
-        "c0 reads the log of c1",
-        () -> {
-          String page =
-              getText("c0", "CHANGES", (String) runRequest("c0", "CHANGES", cursor).getFirst());
-          assumeFalse(
-              page.contains(ErrorDetails.CURSOR_EXPIRED),
-              "the restart took longer than the retention");
-          return page.contains("[" + KEY + ",");
-        });
-    moveSlots(1, 0, "a0", "c0", "a1", "b1", "c1");
+    startClusterWithOnePurgingNode("a0", "a1");
+    ChangeCursor.Range early = readCursor().ranges().getLast();
+    runRequest("a1", "CDEL", KEY);
+    waitUntil("the removal", () -> !getField("a1", "purged_tombstones").equals("0"));
+    Object purgeBound = runRequest("a1", "CGET", KEY).get(1);
+    runRequest("a1", "CSET", "{foo}later", "value");
+    List<ChangeCursor.Range> ranges = new ArrayList<>(readCursor().ranges());
+    ChangePosition position = early.position();
+    ranges.set(
+        1,
+        early.withPosition(
+            early.epoch(),
+            new ChangePosition(
+                ranges.getLast().position().sinceClock(),
+                position.logId(),
+                position.batchClock(),
+                position.batchOffset(),
+                position.entryCount(),
+                position.endClock())));
+    moveSlots(1, 0, "a0", "a1");
 
     Map<Object, Object> versionsByKey = new HashMap<>();
-    for (int pass = 0; pass < 5; pass++) {
-      readChanges("c0", cursor, versionsByKey);
-      assertThat(versionsByKey).doesNotContainEntry(KEY, "0".repeat(16));
-    }
+    readChanges("a0", new ChangeCursor(ranges, 0, List.of()).formatCursor("test"), versionsByKey);
+    assertThat(versionsByKey).containsEntry(KEY, purgeBound);
   }
 
+  /** Bug 116. Only the destination purges. */
   @Test
   void lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap() throws Exception {
-    settings.put("tombstone_retention_s", "1");
-    startCluster(THREE_REGIONS);
-    runRequest("c1", "CSET", KEY, "value");
-    cluster.stopNode("a1");
-    cluster.stopNode("b1");
-    assumeTrue(getText("c1", "CDEL", KEY).startsWith("-UNKNOWN"), "c1 refused the delete");
-    cluster.stopNode("c1");
-    String otherKey = cluster.findKey("other", 0);
-    Object version = runRequest("a0", "CDEL", otherKey).getFirst();
-    waitUntil("the purge", () -> !runRequest("a0", "CGET", otherKey).get(1).equals(version));
-    cluster.startNode("b1");
-    startServingNode("a1");
+    startClusterWithOnePurgingNode("a1", "a0");
+    long version = Long.parseLong((String) runRequest("a1", "CSET", KEY, "value").getFirst(), 16);
+    ReplicaInstance destination = cluster.getNode("a0").getSupervisor().getInstance();
+    waitUntil("a0 has a later clock", () -> destination.getClock() > version);
+    runRequest("a0", "CDEL", cluster.findKey("other", 0));
+    waitUntil("the removal", () -> !getField("a0", "purged_tombstones").equals("0"));
     String cursor = readChanges("a0", "NOW", new HashMap<>());
-    cluster.stopNode("b1");
-    startServingNode("c1");
-    assumeTrue(
-        runRequest("a1", "CGET", KEY, "QUORUM").getFirst() == null, "c1 did not log the delete");
+    commitLateDeleteAtSource(version);
     String purgedCount = getField("a0", "purged_tombstones");
-    moveSlots(1, 0, "a0", "b0", "c0", "a1", "c1");
-    applyStep(1, List.of(), "a0", "b0", "c0");
+    moveSlots(1, 0, "a0", "a1");
+    applyStep(1, List.of(), "a0");
     waitUntil("the removal", () -> !getField("a0", "purged_tombstones").equals(purgedCount));
 
     assertThatThrownBy(() -> readChanges("a0", cursor, new HashMap<>()))
         .hasMessageContaining(ErrorDetails.CURSOR_EXPIRED);
+  }
+
+  private void startClusterWithOnePurgingNode(String otherId, String purgingId) throws Exception {
+    cluster = new TestCluster(directory, List.of("a"), 2, settings);
+    startServingNode(otherId);
+    settings.put("tombstone_retention_s", "1");
+    startServingNode(purgingId);
+  }
+
+  private ChangeCursor readCursor() throws Exception {
+    return ChangeCursor.parseCursor(readChanges("a0", "NOW", new HashMap<>()), "test", _ -> 0);
+  }
+
+  /** Gives a1 a delete that directly follows {@code version}, as a catch-up from a peer does. */
+  private void commitLateDeleteAtSource(long version) throws Exception {
+    ReplicaInstance source = cluster.getNode("a1").getSupervisor().getInstance();
+    Entry tombstone = new Entry(KEY.getBytes(UTF_8), null, version + 8);
+    source.repairRows(List.of(tombstone), source.getClock(), 0, () -> {});
+    waitUntil("the delete", () -> runRequest("a1", "CGET", KEY).getFirst() == null);
   }
 
   @Test

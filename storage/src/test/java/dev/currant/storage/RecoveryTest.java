@@ -276,6 +276,27 @@ class RecoveryTest extends SingleNodeFixture {
     assertThat(node.computeDigest()).isEqualTo(digest).startsWith("4000:");
   }
 
+  /** Bug 1730. */
+  @Test
+  void pendingEntryThatIsListedAgainReleasesTheEarlierLog() throws IOException {
+    writePastRetentionWithAPendingEntry();
+    assertThat(node.getFigure("log_bytes")).isGreaterThan(4_000_000);
+    long clock = node.clock.incrementAndGet();
+    List<Entry> pending = List.of(TestNode.createEntry(-1, 7, 10));
+
+    appendBatch(new LogBatch(clock, clock, clock, true, pending, List.of()));
+
+    TestNode.waitUntil(
+        () -> {
+          long nextClock = node.clock.incrementAndGet();
+          appendBatch(new LogBatch(nextClock, nextClock, clock, true, List.of(), List.of()));
+          return node.getFigure("log_bytes") <= 1 << 20;
+        });
+    node.restartStorage();
+    assertThat(getState().pendingEntries()).hasSize(1);
+    assertThat(node.computeDigest()).startsWith("4000:");
+  }
+
   private void writePastRetentionWithAPendingEntry() throws IOException {
     node.logRetentionBytes = 1 << 20;
     node.openStorage();

@@ -55,6 +55,18 @@ final class TopologyPublisherTest {
     assertThat(exchangeWithMajority(outdated)).isEqualTo(topology);
   }
 
+  /** An expected failure of bug 1801: the exchange should end once a majority has answered. */
+  @Test
+  void knownIssueEachExchangeWaitsForTheTimeoutOfAPausedVoter() throws IOException {
+    startMockNodes("serving", "serving", "paused");
+    long startNanos = System.nanoTime();
+
+    assertThat(exchangeWithMajority(topology)).isEqualTo(topology);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(4));
+  }
+
   private Topology exchangeWithMockNodes(String... states) throws IOException {
     startMockNodes(states);
     return exchangeWithMajority(topology);
@@ -91,7 +103,9 @@ final class TopologyPublisherTest {
   private Void serveRequests(ServerSocket listener, String state) throws IOException {
     while (true) {
       try (Socket socket = listener.accept()) {
-        if (!state.equals("down")) {
+        if (state.equals("paused")) {
+          socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } else if (!state.equals("down")) {
           boolean isProbe = TopologyExchange.readLine(socket.getInputStream()).equals("*1");
           String body = isProbe ? "replica_state:" + state : TopologyFile.formatTopology(topology);
           String reply = (isProbe ? "+PONG\r\n$" : "$") + body.length() + "\r\n" + body + "\r\n";

@@ -6,9 +6,12 @@ import dev.currant.core.spi.DeadlinePage;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.KeyDeadline;
 import dev.currant.core.spi.RowAttributes;
+import dev.currant.storage.io.StorageThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.FutureTask;
@@ -17,6 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 class DeadlineIndexTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -131,6 +138,57 @@ class DeadlineIndexTest {
     page.get();
 
     assertThat(listDeadlines(START_MILLIS + 10)).containsExactly(START_MILLIS + 10);
+  }
+
+  /**
+   * An expected failure of bug 1521: the overdue row should be found. The store has no purge
+   * thread, so it stays as it is until that thread has scanned the imported slots.
+   */
+  @Test
+  void knownIssueImportedRowIsNotOverdueUntilItIsIndexed(@TempDir Path receiverDirectory)
+      throws Exception {
+    Entry row = createRow(1, START_MILLIS, START_MILLIS + 10);
+    writeRow(row);
+    Path file = receiverDirectory.resolve("snapshot.sst");
+    writeTableFile(file, row);
+    StorageThreads threads = new StorageThreads(_ -> {});
+    try (RowDatabase receiver =
+            RowDatabase.openDatabase(receiverDirectory.resolve("rows"), false, _ -> {});
+        CachedRowStore store =
+            new CachedRowStore(receiver, 1 << 20, false, false, threads, _ -> {})) {
+      try {
+        BitSet slots = new BitSet();
+        slots.set(row.getSlot());
+        store.importFiles(List.of(file), slots, row.getVersion());
+
+        assertThat(store.peekRow(row.getKey()).getVersion()).isEqualTo(row.getVersion());
+        assertThat(store.hasDeadlineThrough(START_MILLIS + 10, slots::get)).isFalse();
+      } finally {
+        threads.requestStop();
+        receiver.beginClose();
+        threads.awaitThreads();
+      }
+    }
+  }
+
+  /** Copies {@code row} from the database to a file, as a snapshot does. */
+  private void writeTableFile(Path file, Entry row) throws IOException, RocksDBException {
+    byte[] storedKey =
+        database
+            .listKeys(
+                RowCodec.encodePosition(RowCodec.getSlotPosition(row.getSlot())),
+                RowCodec.encodePosition(RowCodec.END_POSITION),
+                1)
+            .getFirst();
+    byte[] storedValue = new byte[256];
+    int valueLength = database.readValuePrefix(storedKey, storedValue);
+    try (EnvOptions environment = new EnvOptions();
+        Options options = new Options();
+        SstFileWriter writer = new SstFileWriter(environment, options)) {
+      writer.open(file.toString());
+      writer.merge(storedKey, Arrays.copyOf(storedValue, valueLength));
+      writer.finish();
+    }
   }
 
   private static Entry createRow(int keyIndex, long stampMillis, long deadlineMillis) {

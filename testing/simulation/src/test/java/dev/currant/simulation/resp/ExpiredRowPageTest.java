@@ -102,6 +102,32 @@ final class ExpiredRowPageTest {
     }
   }
 
+  /** An expected failure of bug 1521: the key should stay missing once a scan has omitted it. */
+  @Test
+  void knownIssueOmittedKeyReturnsAfterTheWallClocksStepBack() {
+    Scenario scenario = createScenario(2, 2);
+    scenario.faults.add(new Fault(FaultKind.CRASH, 4 * SECOND, 4 * SECOND, 1, 0, 0));
+    for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+      scenario.faults.add(
+          new Fault(
+              FaultKind.WALL_CLOCK_STEP,
+              6500 * MILLISECOND,
+              600 * SECOND,
+              nodeIndex,
+              0,
+              -60 * SECOND));
+    }
+    try (ScriptedServers servers = startServers(scenario)) {
+      RespConnection connection = servers.connectTo(0, 0);
+      writeExpiringKeys(servers, connection, 1);
+      servers.runUntilMillis(DEADLINE_MILLIS + 1000);
+      assertThat(execute(servers, connection, "SCAN", "0")).hasToString("[0, []]");
+      servers.runUntilMillis(15_000);
+
+      assertThat(execute(servers, connection, "GET", getKey(servers, 0))).hasToString("1");
+    }
+  }
+
   /** Bug 1701. */
   @Test
   void feedReturnsItsBacklogFromAShardWithoutAWriteQuorum() {
