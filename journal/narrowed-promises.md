@@ -15,6 +15,11 @@ In that case the docs state the promise as before, and the gap is a [known issue
 | A read at a deadline waits a few milliseconds | 1302, 2021 | [Gap](#reads-at-a-deadline) |
 | A changes cursor survives lost disks and replacements | 1641 | [Gap](#changes-cursors) |
 | With an invalid file, a node keeps all previous secrets and users | 1738 | [Gap](#invalid-secret-files) |
+| An interrupted import starts at the first row only in the listed cases | 2047 | Kept again: [it stops](bug-2047-import-starts-over-after-erasure.md#a-rerun-on-another-machine) |
+| An import stops after a loss in a removed shard | 2046 | Kept again: [it stops at any level](bug-2046-import-misses-loss-in-removed-shard.md#below-feature-level-3) |
+| A backfill loses to a restore | 2040 | Kept again by a refusal; a [gap](bug-2040-tools-after-an-erasure.md#what-stays) before finalization |
+| A backfill loses to every delete | 1506 | [Gap](bug-1682-backfill-confirms-a-lost-row.md#what-stays) before finalization |
+| A rerun keeps later writes | 721 | [Gap](import-after-an-unseen-end.md) after an end that the operator did not see |
 
 Each proof below names two runs that give a node the same input. The promise demands one action in the first run, and that action is wrong in the second.
 

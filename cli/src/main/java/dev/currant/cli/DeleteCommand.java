@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import dev.currant.transfer.LastKeyCheck;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.FileFormat;
@@ -46,6 +47,9 @@ final class DeleteCommand extends TextFileCommand {
           isList
               ? new KeyListReader(input, lines, trim, display)
               : getFormat().createReader(input, options, display);
+      if (isList || getFormat() != FileFormat.JSONL) {
+        rows = new LastKeyCheck(rows, this::isPipeInsideLine);
+      }
       result =
           loadRows(
               rows, WriteMode.DELETE, (isList ? "lines" : getFormat()) + " " + options, display);

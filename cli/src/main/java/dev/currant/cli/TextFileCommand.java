@@ -124,7 +124,7 @@ abstract class TextFileCommand implements Callable<Integer> {
               : checkBackfill(client, backfillCheck, summary, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
       // The producer may have died inside the last row. A rerun must then resume.
-      boolean mayBeTruncated = pipe != null && pipe.isInsideLine() && display.getBadRowCount() > 0;
+      boolean mayBeTruncated = isPipeInsideLine() && display.getBadRowCount() > 0;
       if (!mayBeTruncated) {
         if (hasMarker) {
           marker.deleteMarker();
@@ -134,6 +134,10 @@ abstract class TextFileCommand implements Callable<Integer> {
       return new LoadResult(
           summary, undecidedRowCount, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
     }
+  }
+
+  boolean isPipeInsideLine() {
+    return pipe != null && pipe.isInsideLine();
   }
 
   private long checkBackfill(

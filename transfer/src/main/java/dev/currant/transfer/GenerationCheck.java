@@ -95,7 +95,7 @@ final class GenerationCheck {
 
   /** Returns whether a shard was erased or recovered by force before this check was created. */
   boolean hasEarlierLoss() {
-    return includesLoss(currentGenerations) || (knownLosses != null && !knownLosses.isEmpty());
+    return knownLosses == null ? includesLoss(currentGenerations) : !knownLosses.isEmpty();
   }
 
   /** Returns whether one of those losses has a clock in this range of Unix nanoseconds. */
@@ -176,6 +176,14 @@ final class GenerationCheck {
     return !generations.stream().allMatch(FIRST_GENERATION.asMatchPredicate());
   }
 
+  /**
+   * Returns whether the shard was created with data format 1 or 2. Those recorded a loss at the
+   * first start, which only a {@link LossHistory} omits. An erasure draws another identity.
+   */
+  static boolean isFromEarlierFormat(String generation) {
+    return generation.startsWith("0000000000000001-");
+  }
+
   private List<String> listNewLosses(LossHistory history) {
     return subtractGenerations(history.listLosses(), Objects.requireNonNull(knownLosses));
   }
@@ -198,6 +206,9 @@ final class GenerationCheck {
     if (knownLosses != null) {
       // A shard that gave up all its slots before the job can get slots again.
       knownLosses.forEach(loss -> started.remove(loss.substring(loss.indexOf(':') + 1)));
+      if (generations.containsAll(currentGenerations)) {
+        started.removeIf(GenerationCheck::isFromEarlierFormat);
+      }
     }
     return started;
   }

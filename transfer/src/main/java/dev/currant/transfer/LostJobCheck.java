@@ -3,7 +3,6 @@ package dev.currant.transfer;
 import dev.currant.client.CurrantClient;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Stops a run that finds no record if every copy of a record may have been lost. The cluster then
@@ -11,12 +10,6 @@ import java.util.function.Predicate;
  * journal/bug-2047-import-starts-over-after-erasure.md.
  */
 public final class LostJobCheck {
-  /**
-   * Data formats 1 and 2 recorded a loss at each shard's first start, under the identity 1. An
-   * erasure draws another identity.
-   */
-  private static final String UPGRADED_IDENTITY_PREFIX = "0000000000000001-";
-
   private final CurrantClient client;
   private final ClusterReader cluster;
   private final JobStore store;
@@ -62,16 +55,16 @@ public final class LostJobCheck {
    */
   private List<List<String>> fetchLossesByCopy() throws IOException, InterruptedException {
     LossHistory history = cluster.fetchLossHistory();
-    List<List<String>> generationsByCopy =
-        history == null
-            ? cluster.fetchShardGenerations().stream().map(List::of).toList()
-            : JobStore.INDEX_SLOTS.stream().map(history::listGenerations).toList();
-    Predicate<String> isLoss =
-        generation ->
-            GenerationCheck.includesLoss(List.of(generation))
-                && !generation.startsWith(UPGRADED_IDENTITY_PREFIX);
-    return generationsByCopy.stream()
-        .map(generations -> generations.stream().filter(isLoss).toList())
+    if (history != null) {
+      return JobStore.INDEX_SLOTS.stream().map(history::listGenerations).toList();
+    }
+    return cluster.fetchShardGenerations().stream()
+        .map(
+            generation ->
+                GenerationCheck.includesLoss(List.of(generation))
+                        && !GenerationCheck.isFromEarlierFormat(generation)
+                    ? List.of(generation)
+                    : List.<String>of())
         .toList();
   }
 }

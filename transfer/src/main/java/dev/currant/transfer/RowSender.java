@@ -226,6 +226,9 @@ final class RowSender {
       return false;
     } else if (Versions.isPurgeBound(metadata.writeVersion())) {
       return requiresWriteAfterPurge(row);
+    } else if (Versions.isBackfill(metadata.writeVersion())) {
+      // The row of an earlier restore, which a backfill cannot replace after a purge or a rewrite.
+      return true;
     } else if (metadata.writeVersion() == Versions.NEVER_WRITTEN) {
       if (current.version() == Versions.NEVER_WRITTEN || purgedKeyPolicy == PurgedKeyPolicy.WRITE) {
         return true;
@@ -261,13 +264,22 @@ final class RowSender {
     }
   }
 
-  /** A write with a lower sequence number would have been refused after the row. */
+  /**
+   * A write whose sequence number is not above the row's would have been refused after the row. An
+   * update of the row keeps the number too, but only a restored row can be identified as its base.
+   */
   private void settleSupersededRow(Row row, KeyMetadata current) {
     long sequence = current.attributes().sequence();
-    if (sequence != KeyAttributes.NO_SEQUENCE && sequence < row.attributes().sequence()) {
-      reportUndecidedRow(row, "was written with a lower sequence number than its row has");
-    } else {
+    long rowSequence = row.attributes().sequence();
+    if (sequence == KeyAttributes.NO_SEQUENCE || sequence > rowSequence) {
       supersededRowCount++;
+    } else if (sequence < rowSequence) {
+      reportUndecidedRow(row, "was written with a lower sequence number than its row has");
+    } else if (Versions.isBackfill(current.blindWriteVersion())) {
+      supersededRowCount++;
+    } else {
+      reportUndecidedRow(
+          row, "differs from its row, and may have been written with the same sequence number");
     }
   }
 

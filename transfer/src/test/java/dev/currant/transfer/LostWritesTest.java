@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Imports, backups and backfills beside a shard that is erased. */
 class LostWritesTest extends ImportFixture {
   private static final String ERASED_GENERATION = "2-1-5";
+  private static final String UPGRADED_GENERATION = "0000000000000001-199600507-3";
   private static final List<String> EARLIER_LOSS = List.of("0:1-1-3");
   private static final List<String> REMOVED_SHARD_LOSS = List.of("1:" + ERASED_GENERATION);
 
@@ -108,6 +109,22 @@ class LostWritesTest extends ImportFixture {
     assertThat(file).doesNotExist();
   }
 
+  /** Bug 2341. */
+  @Test
+  void firstStartOfAnEarlierFormatIsNoLoss() throws Exception {
+    setLosses(List.of(), List.of());
+    node.generation = UPGRADED_GENERATION;
+    BackfillCheck.requireWholeHistory(client, PurgedKeyPolicy.FAIL);
+
+    GenerationCheck check = new GenerationCheck(List.of("2-0-0"), List.of(), null, List.of());
+    assertThatNoException()
+        .as("the shard gets slots again")
+        .isThrownBy(
+            () ->
+                check.advanceTo(
+                    List.of("2-0-0", UPGRADED_GENERATION), /* trustsRemovedShards= */ true));
+  }
+
   /** Bug 2060. The loss has a clock of {@code lossOffsetSeconds} after the command's start. */
   @ParameterizedTest
   @CsvSource({"-5, false", "5, true", "3600, false"})
@@ -184,8 +201,8 @@ class LostWritesTest extends ImportFixture {
     node.setValue("a", "later");
     setLosses(List.of(), REMOVED_SHARD_LOSS);
     assertThatNoException().as("an intact copy").isThrownBy(() -> check.checkJob(openJob()));
-    List<String> firstStart = List.of("0:0000000000000001-199600507-3");
-    setLosses(firstStart, firstStart);
+    node.slotLosses = null;
+    node.generation = UPGRADED_GENERATION;
     assertThatNoException().as("an upgraded shard").isThrownBy(() -> check.checkJob(openJob()));
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.JobKeys;
+import dev.currant.protocol.KeyAttributes;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
@@ -75,6 +76,9 @@ final class MockNode implements AutoCloseable {
   volatile String generation = "1-0-0";
 
   volatile int removalStep;
+
+  /** The sequence number of every key. */
+  volatile long sequence = KeyAttributes.NO_SEQUENCE;
 
   /** If false, every scan is empty. */
   volatile boolean scansRows;
@@ -402,8 +406,9 @@ final class MockNode implements AutoCloseable {
     Stored row = JobKeys.isJobKey(key.getBytes(ISO_8859_1)) ? getJobRow(key) : getRow(key);
     return "*4\r\n"
         + (withMetadata
-            ? "*6\r\n%s:0\r\n:0\r\n:%d\r\n:-1\r\n:%d\r\n"
-                .formatted(formatBulk(row.value()), row.version(), row.blindWriteVersion())
+            ? "*6\r\n%s:0\r\n:0\r\n:%d\r\n:%d\r\n:%d\r\n"
+                .formatted(
+                    formatBulk(row.value()), row.version(), sequence, row.blindWriteVersion())
             : formatBulk(row.value()))
         + formatBulk(Versions.formatVersion(row.version()))
         + "+1\r\n+watermark\r\n";

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.currant.protocol.KeyAttributes;
 import dev.currant.transfer.MockNode.Outcome;
 import dev.currant.transfer.format.Row;
+import dev.currant.transfer.format.RowReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -167,6 +168,48 @@ class ShardRestoreTest extends ImportFixture {
     assertThat(node.getValue("a")).isEqualTo("a1");
   }
 
+  /** Bug 2340. The key "a" got the event 7 again, and "b" got its row and an update. */
+  @Test
+  void listsAKeyThatWasWrittenWithTheSequenceNumberOfItsRow() throws Exception {
+    node.sequence = 7;
+    node.setValue("a", "event");
+    node.backfillValue("b", "b1");
+    node.appendValue("b", "+");
+    RowReader rows = createReader("a1", "b1");
+
+    createRestore(0)
+        .fillRows(
+            () -> {
+              Row row = rows.readRow();
+              return row == null
+                  ? null
+                  : new Row(row.key(), row.value(), KeyAttributes.parseText("sequence=7"));
+            });
+
+    assertThat(undecidedKeys).singleElement().asString().startsWith("'a'");
+  }
+
+  /** Bug 2342. */
+  @Test
+  void replacesTheRowsOfAnEarlierRestoreAfterAPurge() throws Exception {
+    node.backfillValue("a", "older");
+    node.purgeKey("unrelated");
+
+    assertThat(createRestore(0).fillRows(createReader("a1")).supersededRowCount()).isZero();
+    assertThat(node.getValue("a")).isEqualTo("a1");
+  }
+
+  /** An expected failure of bug 2342: the second restore should replace or list the row. */
+  @Test
+  void knownIssueRowThatWasRestoredAfterAPurgeCountsAsAClientsWrite() throws Exception {
+    node.purgeKey("unrelated");
+    purgedKeyPolicy = PurgedKeyPolicy.WRITE;
+    createRestore(0).fillRows(createReader("a1"));
+
+    assertThat(createRestore(0).fillRows(createReader("a2")).supersededRowCount()).isOne();
+    assertThat(node.getValue("a")).isEqualTo("a1");
+  }
+
   /** Bug 2044. */
   @Test
   void loadsIntoNodesOfThePreviousReleaseOnlyWithTheOption() throws Exception {
@@ -188,13 +231,16 @@ class ShardRestoreTest extends ImportFixture {
         .withMessageContaining("no shard 1");
   }
 
+  private ShardRestore createRestore(int shardIndex) throws Exception {
+    return new ShardRestore(
+        client,
+        runtime,
+        shardIndex,
+        new Importer.Options(WriteMode.FILL, purgedKeyPolicy, 0, false, undecidedKeys::add));
+  }
+
   private ShardRestore.Summary restoreShard(int shardIndex) throws Exception {
-    ShardRestore restore =
-        new ShardRestore(
-            client,
-            runtime,
-            shardIndex,
-            new Importer.Options(WriteMode.FILL, purgedKeyPolicy, 0, false, undecidedKeys::add));
+    ShardRestore restore = createRestore(shardIndex);
     restore.backfillRows(createReader(BACKUP));
     return restore.fillRows(createReader(BACKUP));
   }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public record ShardLoss(int shardIndex, Generation generation) {
   /** Returns the shard's last loss, or an empty list if it never had one. */
   public static List<ShardLoss> listLastLoss(int shardIndex, Generation generation) {
-    return generation.loss().sequence() == 0
+    return generation.getLossClock() == 0
         ? List.of()
         : List.of(new ShardLoss(shardIndex, generation));
   }

@@ -27,6 +27,9 @@ final class JsonLinesReader implements RowReader {
   private final InputListener listener;
   private char[] characters = new char[0];
 
+  /** The indentation of the previous line if it was bad and ended inside a value, else -1. */
+  private int openLineIndentation = -1;
+
   JsonLinesReader(InputStream input, ReadOptions options, InputListener listener) {
     this.lines = new LineReader(input);
     this.rowParser = new JsonRowParser(options, listener, this::hasExportLayout);
@@ -36,6 +39,7 @@ final class JsonLinesReader implements RowReader {
   @Override
   public @Nullable Row readRow() throws IOException {
     while (lines.readLine()) {
+      refuseContinuationLine();
       try {
         Row row = parseLine();
         if (row != null) {
@@ -43,19 +47,49 @@ final class JsonLinesReader implements RowReader {
         }
       } catch (BadRowException exception) {
         listener.reportBadRow(lines.lineNumber, exception.getDescription());
+        recordOpenLine();
       } catch (JacksonException exception) {
         listener.reportBadRow(
             lines.lineNumber,
             "the line is not one valid JSON object: "
                 + Cells.quoteText(exception.getOriginalMessage()));
+        recordOpenLine();
       }
     }
     return null;
   }
 
+  private void recordOpenLine() {
+    String line = decodeLine();
+    String text = line.strip();
+    if (!text.isEmpty() && "{[,:".indexOf(text.charAt(text.length() - 1)) >= 0) {
+      openLineIndentation = measureIndentation(line);
+    }
+  }
+
+  /** A later line of an indented object may hold a nested one, which looks like a row. */
+  private void refuseContinuationLine() {
+    if (openLineIndentation < 0 || decodeLine().isBlank()) {
+      return;
+    }
+    if (measureIndentation(decodeLine()) > openLineIndentation) {
+      throw new IllegalArgumentException(
+          "line %d: an object continues here, but the file started with one object per line. The rest of the file was not read"
+              .formatted(lines.lineNumber));
+    }
+    openLineIndentation = -1;
+  }
+
+  private static int measureIndentation(String line) {
+    return line.length() - line.stripLeading().length();
+  }
+
+  private String decodeLine() {
+    return new String(lines.buffer, lines.lineStart, lines.lineEnd - lines.lineStart, UTF_8);
+  }
+
   private boolean hasExportLayout() {
-    String line = new String(lines.buffer, lines.lineStart, lines.lineEnd - lines.lineStart, UTF_8);
-    return EXPORTED_HASH_LINE.matcher(line).matches();
+    return EXPORTED_HASH_LINE.matcher(decodeLine()).matches();
   }
 
   /** Returns null for a blank line. */

@@ -197,6 +197,15 @@ class TextFormatTest {
     assertThat(badRows).isEmpty();
   }
 
+  /** Bug 2345. */
+  @Test
+  void indentedObjectEndsJsonLines() {
+    String text = "{\"id\": 1}\n{\n  \"id\": 2,\n  \"parts\": [\n    {\"id\": 1}\n  ]\n}\n";
+
+    assertThatThrownBy(() -> readText(FileFormat.JSONL, text, ID_OPTIONS))
+        .hasMessageStartingWith("line 3: an object continues here");
+  }
+
   @Test
   void reportsBadArrayElementsAndTruncation() throws IOException {
     assertThat(
