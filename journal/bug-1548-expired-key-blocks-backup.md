@@ -6,7 +6,7 @@
 
 **Cause.** A scan reads each overdue row through the gate. That confirms the expiry with W voters.
 
-**Fix.** A voter that reaches fewer than W voters, and holds no reservation that may extend a deadline, knows of no update that could extend a deadline (`Replica.isRenewalImpossible`). Its scans and its feed then treat a row past its deadline as expired. A read of the key itself still gets `DEADLINE`.
+**Fix.** At W = N, a voter that reaches fewer than W voters, and holds no reservation that may extend a deadline, knows of no update that could extend a deadline (`Replica.isRenewalImpossible`). Its scans and its feed then treat a row past its deadline as expired. A read of the key itself still gets `DEADLINE`.
 That must hold both before and after the page's rows are read, since a renewal that ends in between leaves them outdated. A tester found that by reading, and it has no test.
 
 Returning the row with its past deadline was the other option. A restore drops such a row, so the backup would be the same, but the Java client's scans would return expired values, and `SCAN` would still fail.
@@ -14,7 +14,7 @@ Returning the row with its past deadline was the other option. A restore drops s
 The first fix left out the feed, which had just begun to read overdue rows too, so one expired key stopped it (bug 1701, found by a model that checked the fixes). The feed now returns its backlog. No pass is caught up until the tombstones are written.
 
 **What stays.** Such a scan is not ordered with later reads: if most wall clocks step back before the quorum returns, the omitted key can be read again (`knownIssueOmittedKeyReturnsAfterTheWallClocksStepBack`). Only a quorum could record the expiry for all voters, so the alternative is to fail the backup.
-By reading, at 3 of 4 or 4 of 5 voters, a renewal with an unknown outcome may be reserved only at other voters.
+At 3 of 4 or 4 of 5 voters, the scan [must fail instead](bug-2301-scan-omits-renewed-key.md).
 
 **Test.** `ExpiredRowPageTest`.
 

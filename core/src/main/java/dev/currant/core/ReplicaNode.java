@@ -98,6 +98,7 @@ public final class ReplicaNode implements Replica {
     isolated = parts.peers.isIsolated(nowNanos) || parts.writes.health.hasStalledStreams();
     renewalImpossible =
         local.isVoting()
+            && local.config.writeQuorum() == local.config.replicaCount()
             && 1 + parts.peers.countReachableVoters(nowNanos) < local.config.writeQuorum()
             && !parts.replicator.voterRules.holdsRenewal();
     long nextReadNanos = parts.reads.pollReads(nowNanos);

@@ -129,8 +129,8 @@ public interface Replica {
   void reportForwardingQueue(long durationNanos);
 
   /**
-   * Returns whether this voter reaches too few voters for a write, and knows of no update in
-   * progress, so that no deadline that has passed can be extended. Thread-safe.
+   * Returns whether every write needs this voter, it reaches too few others, and it knows of no
+   * update in progress, so that no deadline that has passed can be extended. Thread-safe.
    */
   boolean isRenewalImpossible();
 

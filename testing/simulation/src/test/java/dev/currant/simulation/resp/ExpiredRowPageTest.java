@@ -10,7 +10,9 @@ import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,66 @@ final class ExpiredRowPageTest {
       servers.runUntilMillis(15_000);
 
       assertThat(execute(servers, connection, "GET", getKey(servers, 0))).hasToString("1");
+    }
+  }
+
+  /** Bug 2301. Voter 0 reaches only voter 1, whose disk is slow. The other three are a quorum. */
+  @Test
+  void scanOutsideAWriteQuorumOmitsNoRenewedKey() {
+    Scenario scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(10, 10, 10, 10, 10, 10);
+    for (int peerIndex = 2; peerIndex < 4; peerIndex++) {
+      scenario.faults.add(
+          new Fault(FaultKind.LINK_CUT, 2500 * MILLISECOND, 60 * SECOND, 0, peerIndex, 0));
+    }
+    scenario.faults.add(
+        new Fault(
+            FaultKind.THROTTLED_DISK, 2500 * MILLISECOND, 60 * SECOND, 1, 0, 150 * MILLISECOND));
+    try (ScriptedServers servers = startServers(scenario)) {
+      RespConnection connection = servers.connectTo(0, 2);
+      int keyCount = 10;
+      writeExpiringKeys(servers, connection, keyCount);
+      Map<String, CompletableFuture<RespValue>> renewals = new HashMap<>();
+      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        servers.runUntilMillis(DEADLINE_MILLIS - 50L * (keyCount - keyIndex));
+        String key = getKey(servers, keyIndex);
+        renewals.put(key, servers.sendCommand(servers.connectTo(0, 2), "PERSIST", key));
+      }
+      List<CompletableFuture<RespValue>> pages = new ArrayList<>();
+      for (int millis = 0; millis < 1000; millis += 20) {
+        servers.runUntilMillis(DEADLINE_MILLIS + millis);
+        pages.add(servers.sendCommand(servers.connectTo(0, 0), "SCAN", "0", "COUNT", "1000"));
+      }
+      servers.runUntilMillis(DEADLINE_MILLIS + 5000);
+
+      renewals.values().removeIf(reply -> !reply.resultNow().toString().equals("1"));
+      assertThat(renewals).isNotEmpty();
+      assertThat(pages.stream().map(CompletableFuture::resultNow).filter(page -> !page.isError()))
+          .allSatisfy(
+              page ->
+                  assertThat(page.getElement(1).elements())
+                      .extracting(RespValue::text)
+                      .containsAll(renewals.keySet()));
+    }
+  }
+
+  /** An expected failure of bug 1548: the scan should omit the key. */
+  @Test
+  void knownIssueExpiredKeyFailsScansOfTwoOfFourVoters() {
+    Scenario scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(10, 10, 10, 10, 10, 10);
+    for (int nodeIndex = 2; nodeIndex < 4; nodeIndex++) {
+      scenario.faults.add(new Fault(FaultKind.CRASH, 4 * SECOND, 60 * SECOND, nodeIndex, 0, 0));
+    }
+    try (ScriptedServers servers = startServers(scenario)) {
+      RespConnection connection = servers.connectTo(0, 0);
+      writeExpiringKeys(servers, connection, 1);
+      servers.runUntilMillis(DEADLINE_MILLIS + 1000);
+
+      CompletableFuture<RespValue> page = servers.sendCommand(connection, "CSCAN", "0");
+      servers.runUntilMillis(DEADLINE_MILLIS + 3000);
+
+      assertThat(page.resultNow().toString()).startsWith("DEADLINE");
     }
   }
 
