@@ -78,12 +78,20 @@ public final class RequestSender {
   }
 
   public void enqueueRequest(Request request) {
+    enqueueRequest(request, /* isFirst= */ request.hasExhaustedQueueTime);
+  }
+
+  private void enqueueRequest(Request request, boolean isFirst) {
     if (queuedRequests.size() >= purgeSize) {
       queuedRequests.removeIf(queued -> queued.finished);
       purgeSize = Math.max(MIN_PURGE_SIZE, 2 * queuedRequests.size());
     }
     request.attemptMask |= attemptBit;
-    queuedRequests.add(request);
+    if (isFirst) {
+      queuedRequests.addFirst(request);
+    } else {
+      queuedRequests.add(request);
+    }
     hasNewReads |= request.checksVersions();
     hasNewLapsedReads |= request.awaitedRenewal != null;
   }
@@ -101,10 +109,14 @@ public final class RequestSender {
     return leaseWaitQueue != null && !leaseWaitQueue.isEmpty();
   }
 
-  /** Passes on the reads that the latest grant answers, and queues those that need a reply. */
+  /**
+   * Passes on the reads that the latest grant answers, and queues those that need a reply. They
+   * have waited through the backlog before, so they precede it.
+   */
   void releaseReadsAwaitingLease(Consumer<Request> answeredReads) {
     if (leaseWaitQueue != null) {
-      leaseWaitQueue.releaseReads(answeredReads, this::enqueueRequest);
+      leaseWaitQueue.releaseReads(
+          answeredReads, read -> enqueueRequest(read, /* isFirst= */ hasBacklog()));
     }
   }
 
@@ -149,9 +161,12 @@ public final class RequestSender {
   /** Removes the oldest request if a backlog has kept it unsent for too long, or returns null. */
   @Nullable Request pollOverdueRequest(boolean isBacklogLocal, long nowNanos) {
     Request request = queuedRequests.peek();
-    while (request != null
-        && getBacklogDelayNanos(nowNanos) > computeMaxQueueNanos(request, isBacklogLocal)) {
+    while (request != null && isOverdue(request, isBacklogLocal, nowNanos)) {
       queuedRequests.remove();
+      request.hasExhaustedQueueTime =
+          request.isRead()
+              && nowNanos - request.getStartNanos()
+                  >= request.getTimeoutNanos() / DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO;
       if (!tryAnswerFromCache(request)) {
         firstRefusalNanos = Math.min(firstRefusalNanos, nowNanos);
         return request;
@@ -161,13 +176,15 @@ public final class RequestSender {
     return null;
   }
 
-  /** Behind a reduced window, a sent read needs little of its time. A write must still be held. */
+  private boolean isOverdue(Request request, boolean isBacklogLocal, long nowNanos) {
+    return (request.hasExhaustedQueueTime && hasBacklog())
+        || getBacklogDelayNanos(nowNanos) > computeMaxQueueNanos(request, isBacklogLocal);
+  }
+
+  /** Behind a reduced window, a sent request needs little of its time. */
   private long computeMaxQueueNanos(Request request, boolean isBacklogLocal) {
     long timeoutNanos = request.getTimeoutNanos();
     boolean isReduced = window.isReduced() && !window.isFull();
-    if (isReduced && request.isRead()) {
-      return timeoutNanos - timeoutNanos / DEADLINE_TO_QUEUE_TIME_RATIO;
-    }
     return isBacklogLocal || isReduced
         ? timeoutNanos / DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO
         : timeoutNanos / DEADLINE_TO_QUEUE_TIME_RATIO;

@@ -89,6 +89,12 @@ public abstract class Request extends RoutedRequest<Request> {
    */
   public boolean sendsCurrentToken;
 
+  /**
+   * Whether a backlog has refused this read after half of its deadline. Another copy's connection
+   * then sends it first, or refuses it at once if it has a backlog too.
+   */
+  public boolean hasExhaustedQueueTime;
+
   /** The replicas that were sent such an attempt. */
   int currentTokenMask;
 

@@ -278,6 +278,22 @@ final class SlowNodeTest {
         .isGreaterThan(NEAREST_ROUND_TRIP_MILLIS[0] + READ_LIMIT_MILLIS);
   }
 
+  /**
+   * An expected failure: see journal/bug-1462-disk-queue-ignores-deadlines.md. Half of the keys are
+   * cached, so the fastest quarter of the reads needs no disk.
+   */
+  @Test
+  void knownIssueCachedReadsWaitBehindAnOverloadedDiskOutsideAFill() {
+    SlowNodeRun run =
+        new SlowNodeRun(1, Route.VOTER, Impairment.NONE, 0, /* hasReadReplicas= */ false);
+    run.readyLoadWaitNanos = 800 * MILLISECOND;
+    run.measuredEndNanos = SlowNodeRun.FAULT_END_NANOS;
+
+    runWithoutFailedReads(run);
+
+    assertThat(run.reads.computePercentileMillis(25)).isGreaterThan(500);
+  }
+
   /** Reads at voter 1, while voter 0 is dead and one flush of voter 2 per second stalls. */
   private static SlowNodeRun createRunWithFlushStalls(long firstStallNanos, long stallMillis) {
     SlowNodeRun run =

@@ -45,6 +45,52 @@ final class StalledShardTest {
     runWithinReadLimit(run);
   }
 
+  /** An expected failure of bug 1803: see journal/slow-disks.md. */
+  @Test
+  void knownIssueSlowFlushesOfBothRemainingVotersDelayPlainReads() {
+    StalledShardRun run = new StalledShardRun(1, /* hasReadReplicas= */ false, 8 * SECOND);
+    run.replicas.faults.add(new Fault(FaultKind.CRASH, 3 * SECOND, 5 * SECOND, 2));
+    for (int periodIndex = 0; periodIndex < 8; periodIndex++) {
+      long startNanos = StalledShardRun.FAULT_START_NANOS + periodIndex * 500L * MILLISECOND;
+      for (int voterIndex = 0; voterIndex < 2; voterIndex++) {
+        long flushNanos = (1 + (periodIndex + voterIndex) % 3) * 100L * MILLISECOND;
+        run.replicas.faults.add(
+            new Fault(
+                FaultKind.THROTTLED_DISK,
+                startNanos,
+                499 * MILLISECOND,
+                voterIndex,
+                voterIndex,
+                flushNanos));
+      }
+    }
+    runBeyondReadLimit(run);
+  }
+
+  /** An expected failure of bug 1803: see journal/slow-disks.md. */
+  @Test
+  void knownIssuePlainReadsWaitAtAVoterThatWakesFromAFreeze() {
+    StalledShardRun run = new StalledShardRun(1, /* hasReadReplicas= */ false, 8 * SECOND);
+    run.replicas.faults.add(
+        new Fault(FaultKind.FREEZE, StalledShardRun.FAULT_START_NANOS, 3 * SECOND, 0));
+    runBeyondReadLimit(run);
+  }
+
+  /** An expected failure of bug 1746: see journal/wall-clocks-delay-plain-reads.md. */
+  @Test
+  void knownIssueWallClocksThatDifferByLessThanALinkDelayPlainReads() {
+    StalledShardRun run = new StalledShardRun(1, /* hasReadReplicas= */ false, 8 * SECOND);
+    run.replicas.faults.add(
+        new Fault(FaultKind.WALL_CLOCK_STEP, SECOND, 7 * SECOND, 2, 2, 20 * MILLISECOND));
+    runBeyondReadLimit(run);
+  }
+
+  private static void runBeyondReadLimit(StalledShardRun run) {
+    assertThat(run.runTraffic()).isEmpty();
+    assertThat(run.reads.errors).isEmpty();
+    assertThat(run.reads.computePercentileMillis(99)).isGreaterThan(10);
+  }
+
   private static void runWithinReadLimit(StalledShardRun run) {
     assertThat(run.runTraffic()).isEmpty();
     assertThat(run.reads.errors).isEmpty();

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.simulation.javaclient.StarvedClientRun.Outcome;
 import dev.currant.simulation.javaclient.StarvedClientRun.Resource;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,46 @@ final class StarvedClientTest {
     assertThat(computeSuccessShare(listLastOutcomes(run))).isGreaterThan(0.8 * idealShare);
   }
 
+  /** The deadline is 1 s. A second copy's backlog starts only once reads have moved to it. */
+  @ParameterizedTest
+  @CsvSource({"false, 510", "true, 650"})
+  void backlogRefusesReadsAfterHalfOfTheirDeadline(boolean hasReadReplica, long limitMillis) {
+    StarvedClientRun run = createRun(Resource.LINK, /* hasNearCache= */ false, hasReadReplica);
+
+    assertThat(run.runTraffic()).isEmpty();
+
+    assertThat(
+            run.outcomes.stream()
+                .filter(read -> read.error().startsWith("BUSY"))
+                .mapToLong(Outcome::latencyNanos)
+                .max()
+                .orElseThrow())
+        .isBetween(500 * MILLISECOND, limitMillis * MILLISECOND);
+  }
+
+  @Test
+  void readThatWaitedInVainForALeaseDoesNotWaitThroughTheBacklogAgain() {
+    StarvedClientRun run =
+        createRun(Resource.LINK, /* hasNearCache= */ true, /* hasReadReplica= */ false);
+
+    assertThat(run.runTraffic()).isEmpty();
+
+    assertThat(run.outcomes).noneMatch(read -> read.error().startsWith("DEADLINE"));
+  }
+
+  /**
+   * An expected failure: see journal/bug-1901-starved-client-fails-reads.md. Without a read
+   * replica, and so without local hedges, no read of this load takes 10 ms.
+   */
+  @Test
+  void knownIssueHedgesFillALinkThatHasRoomForTheReads() {
+    assertThat(
+            LongStream.rangeClosed(1, 8)
+                .map(StarvedClientTest::measureMaxLatencyWithoutShortage)
+                .anyMatch(latencyNanos -> latencyNanos > 50 * MILLISECOND))
+        .isTrue();
+  }
+
   /** A refusal on the I/O thread takes the time that it lacks for the other reads. */
   @Test
   void saturatedThreadLeavesTheRefusalsToTheCallers() {
@@ -55,10 +96,23 @@ final class StarvedClientTest {
         .hasSizeLessThan(failures.size() / 10);
   }
 
-  /** The client has 1.5 times the capacity that it needs, and during the shortage half of that. */
+  private static long measureMaxLatencyWithoutShortage(long seed) {
+    StarvedClientRun run =
+        createRun(seed, Resource.LINK, /* hasNearCache= */ true, /* hasReadReplica= */ true);
+    run.shortageCapacity = run.normalCapacity;
+    assertThat(run.runTraffic()).isEmpty();
+    return run.outcomes.stream().mapToLong(Outcome::latencyNanos).max().orElseThrow();
+  }
+
   private static StarvedClientRun createRun(
       Resource resource, boolean hasNearCache, boolean hasReadReplica) {
-    StarvedClientRun run = new StarvedClientRun(/* seed= */ 1, resource, hasReadReplica);
+    return createRun(/* seed= */ 1, resource, hasNearCache, hasReadReplica);
+  }
+
+  /** The client has 1.5 times the capacity that it needs, and during the shortage half of that. */
+  private static StarvedClientRun createRun(
+      long seed, Resource resource, boolean hasNearCache, boolean hasReadReplica) {
+    StarvedClientRun run = new StarvedClientRun(seed, resource, hasReadReplica);
     int neededCapacity = READS_PER_SECOND * (hasNearCache ? 45 : 105) / 100;
     run.hasNearCache = hasNearCache;
     run.normalCapacity = neededCapacity * 3 / 2;
