@@ -61,3 +61,4 @@ The batches of bug 1703 still have no failure during a fill.
 - The run at full size was not repeated.
 
 **Tests.** `LoadQueueTest`, `FairQueueTest`, `MultiplexingDetectorTest`, `SlowNodeTest.multiplexedConnectionGetsBusyForMissesThatWouldWaitLong`, `SlowNodeTest.readsLeaveADegradedVoterOnlyForAReadyOne`, `ClusterStatusCommandTest` and `SlotDiscoveryTest`.
+The expected failure is `SlowNodeTest.knownIssueCachedReadsWaitBehindAnOverloadedDiskOutsideAFill`. Refusing those misses too would fail pipelines whose producer pauses, which 0.3.0 answers at any time.

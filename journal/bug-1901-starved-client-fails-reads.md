@@ -39,16 +39,19 @@ On virtual time, a link with room for half of the misses answered at most 11% of
 - **A window of half the request's remaining time.** Replies came in time, but leases were 400 ms late, so the hits stayed too few for the link and the failures never ended.
 - **The short window alone.** The client settled at 40 ms with fewer hits, took the overload for ended, hedged again and failed again.
 - **An expected wait from the last 100 ms.** It refused reads after a stall of 300 ms.
+- **A pause of hedges that keep losing.** The spontaneous backlogs start with the budget of local hedges, which counts the reads of one millisecond as one packet. For 32 ms, every reply can thus come twice, which overfills a link that is two thirds full.
+  Hedges then paused for 50 ms after four losses in different milliseconds. On virtual time, the longest read without a shortage fell from 171 and 121 ms to 9 and 13.
+  But a real shortage of 1 s failed 671 and 494 reads instead of 72 and 13, probably since `SharedBottleneck` needs those hedges as its evidence. It was undone.
 
 ## Cost, and what stays
 
 - Reads fail while the capacity is short. In earlier builds of this fix, some also failed for up to 4 s after a shortage of bandwidth.
 - The client needs about 0.2 s of races to find that the bottleneck is its own. On a link with 1.5 times the needed bytes, a short delay can thus still start a backlog of 3 s, with reads of half a second.
 - On virtual time, a thread with a tenth of its capacity for 1 s failed more reads than before in some cases, since callers were refused for a wait that then became shorter.
-- A read behind a reduced window gets `BUSY` after three quarters of its deadline, and a write after half. It might have been answered in the rest.
+- A request behind a reduced window gets `BUSY` after [half of its deadline](bug-2480-late-busy-behind-a-full-link.md). It might have been answered in the rest.
 - A node that becomes slow during a shared bottleneck keeps its reads for up to 10 s, unless it is silent for 250 ms.
 - Beside a starved and then repeatedly paused voter, its region's reads had a p99 of 74 ms instead of 70, without a failure. That was one run each, on four saturated cores.
 - A forwarding node has none of this.
 - The run at full size was not repeated.
 
-**Tests.** `StarvedClientTest`, all of whose cases failed before, `SharedBottleneckTest` and `SlowClientTest`.
+**Tests.** `StarvedClientTest`, all of whose cases failed before, `SharedBottleneckTest` and `SlowClientTest`. `StarvedClientTest.knownIssueHedgesFillALinkThatHasRoomForTheReads` is the expected failure.

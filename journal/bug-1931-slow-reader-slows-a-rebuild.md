@@ -20,4 +20,4 @@
 
 **What stays,** by reading: TCP cannot tell the donor's link from a client's own. A client behind a slow link can still hold a rebuild back, if each of its bursts lasts under 5 s and its pauses over 0.3 s.
 
-**Tests.** `SlowReaderTest`, which had the signal at 32 of its 40 reads before the fix, and `SendLimitsTest`.
+**Tests.** `SlowReaderTest`, which had the signal at 32 of its 40 reads before the fix, and `SendLimitsTest`. In the expected failure of `ReportedCongestionTest`, bursts of 4 s keep the signal on.

@@ -37,3 +37,6 @@ Two periods of 4 s at 100,000 reads/s, the second with `c0` dead, one run each: 
 
 Read p99 during such a period is 600 to 880 ms, so somewhat slower disks would reach the default deadline. One slow disk of three does not cause this. Step 2 could go if a stream's clock
 advanced during a flush, which changes what a watermark promises; that was not tried.
+
+Bug 1803 comprises this case and the plain reads at a voter that has just woken. On virtual time they have a p99 of 222 to 225 ms, and of 134 to 168 ms over all voters and the 4 s from the start of a freeze of 3 s; `StalledShardTest` has both as expected failures.
+Its third case, a sale beside a cut link, has fallen from 16 to 42 ms to 10 to 12 ms.
