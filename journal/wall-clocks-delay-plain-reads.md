@@ -24,5 +24,3 @@ The benchmark's machines run chrony against the hub, which brought the differenc
 
 ## Test
 This is bug 1746. `DueTimeTest.knownIssueWallClockThatIsWrongByLessThanALinksDelaySlowsReads` shows it in virtual time, with an error of 25 ms.
-
-On virtual time, one wall clock that leads by 20 ms gives a p99 of 17 to 19 ms. That is the expected failure of bug 1746 in `StalledShardTest`.

@@ -76,15 +76,6 @@ final class StalledShardTest {
     runBeyondReadLimit(run);
   }
 
-  /** An expected failure of bug 1746: see journal/wall-clocks-delay-plain-reads.md. */
-  @Test
-  void knownIssueWallClocksThatDifferByLessThanALinkDelayPlainReads() {
-    StalledShardRun run = new StalledShardRun(1, /* hasReadReplicas= */ false, 8 * SECOND);
-    run.replicas.faults.add(
-        new Fault(FaultKind.WALL_CLOCK_STEP, SECOND, 7 * SECOND, 2, 2, 20 * MILLISECOND));
-    runBeyondReadLimit(run);
-  }
-
   private static void runBeyondReadLimit(StalledShardRun run) {
     assertThat(run.runTraffic()).isEmpty();
     assertThat(run.reads.errors).isEmpty();
