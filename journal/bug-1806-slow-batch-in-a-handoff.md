@@ -1,10 +1,16 @@
-# Bug 1806: a far region's batched writes take over a second in a handoff
+# Bug 1806: batched writes took over a second in a handoff
 
-**Found by** `SlotMoveTest.flashSaleOnAMovingSlotDelaysNoReadAndFailsNoWrite`, when [another change](first-fixes-of-0.4.0.md#tests-that-depend-on-their-course) gave its seed a new course. **Open, and not traced.** It is not known whether 0.3.0 has it on other seeds.
+**Found by** `SlotMoveTest.flashSaleOnAMovingSlotDelaysNoReadAndFailsNoWrite`, when [another change](first-fixes-of-0.4.0.md#tests-that-depend-on-their-course) gave its seed a new course. **It was a mistake of the test.**
 
 **How it showed.** In a flash sale on a moving slot, eight batched writes from the far region took 1,002 to 1,042 ms, against the test's limit of 1,000. All succeeded.
 
-**Measured since.** In seeds 1 to 5 of that scenario, the far region's slowest batched write took 846 to 987 ms in a move, and 341 to 354 ms before it. Its slowest plain write took 564 to 618 ms, and 157 before.
-Each slowest batch was sent 118 to 246 ms before its voter saw the seal. So it probably spends one attempt at the source, waits for the handoff of about 450 ms, and needs a whole attempt at the destination. That sum is close to the limit in every seed. No fix was tried.
+**Cause.** By default, the simulation loses or delays the rows of some batches on intact links. Such a batch waits for its staging until a timeout, which adds to the handoff. The other tests of that class already allow for it.
 
-**Test.** That test's limit on latency exempts those writes alone. They were an expected failure until a change of the voters' clocks gave the seed a course without one. Its workload, its seed and its other assertions are unchanged. Restore the plain limit with the fix.
+| Injected batch faults | Slowest call, in each of 15 run seeds |
+|---|---|
+| On | 900 to 1,005 ms, from any region |
+| Off | 627 to 762 ms |
+
+**Wrong guess.** The far region's round trips seemed to be the cause, and the test exempted its batches without a limit.
+
+**Test.** It now runs twice. Without those faults, no call may take a second. With them, a batch may take up to 1.1 s.

@@ -68,7 +68,7 @@ A scripted test has one seed, and any change of the packets gives it another cou
 | Without that record while the bound is 0 | `FlashSaleUpdateTest.cutLinkFailsNoUpdate`: updates got `UNKNOWN another sequencer has reserved the key` |
 | Also without promises until a shard has a deadline | `SlowNodeTest`, through the attempt at [bug 401](bug-401-map-reload-reorders-writes.md); one case of the new `UpdateOverloadTest`; one limit of `SlotMoveTest` |
 
-The last variant stays, since it saves a shard without deadlines the promises' cost, and that attempt was undone. That case of `UpdateOverloadTest` became an expected failure of the open bug 1546, and that limit one of [bug 1806](bug-1806-slow-batch-in-a-handoff.md). No other test was changed. **But the first two rows were avoided, not explained,** and each may be a real fault that needs no expiry. Run those tests with many seeds.
+The last variant stays, since it saves a shard without deadlines the promises' cost, and that attempt was undone. That case of `UpdateOverloadTest` became an expected failure of the open bug 1546, and that limit one of [bug 1806](bug-1806-slow-batch-in-a-handoff.md). No other test was changed. **But the first two rows were avoided, not explained,** and each may be a real fault that needs no expiry. Run those tests with many seeds. The second row was [bug 2422](bug-2422-cut-link-gives-updates-unknown.md).
 A shard's first deadlines now use the first design for at least one `max_hold_ms`, and after a move until the index has them, so bugs 903 and 1545 can recur there. No test and no tester covers that start by itself.
 
 ## Not done

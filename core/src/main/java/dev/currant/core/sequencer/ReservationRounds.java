@@ -98,7 +98,7 @@ public final class ReservationRounds {
    * sequencer. A voter that has no other one is served again after two round trips.
    */
   private void returnAttemptsIfReplaced(long nowNanos) {
-    if (!selector.hasYieldedForSlowDisk(nowNanos)) {
+    if (!selector.hasYieldedForFault(nowNanos)) {
       yieldNanos = Times.DISTANT_FUTURE;
       return;
     }
@@ -108,7 +108,8 @@ public final class ReservationRounds {
       for (Batch batch :
           Stream.concat(queues.streamWaitingBatches(), batchesByVersion.values().stream())
               .toList()) {
-        batch.attempts.forEach(attempt -> attempt.sendRefusal("the sequencer's disk is slow"));
+        batch.attempts.forEach(
+            attempt -> attempt.sendRefusal("the sequencer has a slow disk or a cut link"));
         batch.attempts.clear();
       }
     }

@@ -49,6 +49,9 @@ public final class SequencerSelector {
     boolean hasUnsentResult;
     int livePeerMask;
     long lastLiveNanos = Times.DISTANT_PAST;
+
+    /** Since when the voter's reports have lacked this one, or the distant future. */
+    long lossReportNanos = Times.DISTANT_FUTURE;
   }
 
   private final LocalReplica local;
@@ -58,6 +61,9 @@ public final class SequencerSelector {
   private final List<VoterState> voters;
   private LongSupplier unsentVersionSupplier = () -> Long.MAX_VALUE;
   private long localCostNanos = Times.DISTANT_FUTURE;
+
+  /** Whether a live peer still hears a voter that this one has lost. */
+  private boolean hasCutLink;
 
   public SequencerSelector(
       LocalReplica local, PeerSet peers, WriteCoordinator writes, GroupCommit commit) {
@@ -82,6 +88,10 @@ public final class SequencerSelector {
     voter.costNanos = status.costNanos();
     int lostPeerMask = voter.livePeerMask & ~status.livePeerMask();
     voter.livePeerMask = status.livePeerMask();
+    voter.lossReportNanos =
+        (voter.livePeerMask & (1 << local.config.replicaIndex())) == 0
+            ? Math.min(voter.lossReportNanos, local.getNowNanos())
+            : Times.DISTANT_FUTURE;
     adoptReachedReports(peer, voter);
     if (voter.reports.size() == MAX_REPORT_COUNT) {
       voter.reports.removeLast();
@@ -99,15 +109,17 @@ public final class SequencerSelector {
     long roundTripsNanos = 0;
     int livePeerMask = 0;
     int heardByPeersMask = 0;
+    int linkedPeerMask = 0;
     for (Peer peer : peers) {
       roundTripsNanos += peer.getRoundTripNanos();
-      if (isLive(peer, nowNanos)) {
-        livePeerMask |= 1 << peer.index;
+      livePeerMask |= isLive(peer, nowNanos) ? 1 << peer.index : 0;
+      if (isLinked(peer, nowNanos)) {
+        linkedPeerMask |= 1 << peer.index;
         heardByPeersMask |= voters.get(peer.index).livePeerMask;
         voters.get(peer.index).lastLiveNanos = nowNanos;
       }
     }
-    long penaltyNanos = computePenaltyNanos(livePeerMask, heardByPeersMask, nowNanos);
+    long penaltyNanos = computePenaltyNanos(linkedPeerMask, heardByPeersMask, nowNanos);
     if (Math.abs(penaltyNanos + roundTripsNanos - localCostNanos)
         > MIN_COST_CHANGE_NANOS + roundTripsNanos / COST_CHANGES_PER_ROUND_TRIP) {
       localCostNanos = penaltyNanos + roundTripsNanos;
@@ -126,9 +138,9 @@ public final class SequencerSelector {
   /**
    * A dead voter costs nothing, or the sequencer would change while the others notice it in turn.
    */
-  private long computePenaltyNanos(int livePeerMask, int heardByPeersMask, long nowNanos) {
+  private long computePenaltyNanos(int linkedPeerMask, int heardByPeersMask, long nowNanos) {
     long penaltyNanos =
-        1 + Integer.bitCount(livePeerMask) < local.config.writeQuorum()
+        1 + Integer.bitCount(linkedPeerMask) < local.config.writeQuorum()
             ? NO_QUORUM_PENALTY_NANOS
             : 0;
     if (local.getState() != ReplicaState.SERVING
@@ -136,19 +148,22 @@ public final class SequencerSelector {
         || hasSlowDisk(nowNanos)) {
       penaltyNanos += DEGRADED_PENALTY_NANOS;
     }
+    hasCutLink = false;
     for (Peer peer : peers) {
-      if ((heardByPeersMask & ~livePeerMask & (1 << peer.index)) != 0
+      if ((heardByPeersMask & ~linkedPeerMask & (1 << peer.index)) != 0
           && nowNanos - voters.get(peer.index).lastLiveNanos
               > peers.getLongestRoundTripNanos(nowNanos) + CUT_MARGIN_NANOS) {
         penaltyNanos += CUT_LINK_PENALTY_NANOS;
+        hasCutLink = true;
       }
     }
     return penaltyNanos;
   }
 
-  /** Returns whether this voter has a slow disk, and selects another as the sequencer. */
-  boolean hasYieldedForSlowDisk(long nowNanos) {
-    return hasSlowDisk(nowNanos) && selectSequencer(nowNanos) != local.config.replicaIndex();
+  /** Returns whether this voter has a slow disk or a cut link, and selects another sequencer. */
+  boolean hasYieldedForFault(long nowNanos) {
+    return (hasCutLink || hasSlowDisk(nowNanos))
+        && selectSequencer(nowNanos) != local.config.replicaIndex();
   }
 
   private boolean hasSlowDisk(long nowNanos) {
@@ -161,7 +176,7 @@ public final class SequencerSelector {
     long lowestCostNanos = localCostNanos;
     for (Peer peer : peers) {
       long costNanos = voters.get(peer.index).costNanos;
-      if (isLive(peer, nowNanos)
+      if (isLinked(peer, nowNanos)
           && (costNanos < lowestCostNanos
               || (costNanos == lowestCostNanos && peer.index < sequencerIndex))) {
         sequencerIndex = peer.index;
@@ -204,6 +219,16 @@ public final class SequencerSelector {
       }
     }
     return version < writes.getLowestConditionalBeforeClock();
+  }
+
+  /**
+   * Returns whether {@code peer} is live, and the link to it works too. After a stall of this
+   * voter, the peer reports it as lost for one more round trip.
+   */
+  boolean isLinked(Peer peer, long nowNanos) {
+    return isLive(peer, nowNanos)
+        && nowNanos - peer.getRoundTripNanos() - CUT_MARGIN_NANOS
+            < voters.get(peer.index).lossReportNanos;
   }
 
   static boolean isLive(Peer peer, long nowNanos) {

@@ -190,7 +190,7 @@ public final class UpdateCoordinator {
   private void checkLink(SequencerLink link, Peer peer, long nowNanos) {
     boolean wasLive = link.isLive;
     boolean hasSameStreams = link.hasSameStreams(peer);
-    link.isLive = hasSameStreams && SequencerSelector.isLive(peer, nowNanos);
+    link.isLive = hasSameStreams && selector.isLinked(peer, nowNanos);
     if (wasLive && !link.isLive) {
       link.requestsByAttemptId
           .keySet()

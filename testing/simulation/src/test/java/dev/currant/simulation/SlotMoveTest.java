@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Moves of every slot in the headline geometry. Each run applies every check of the simulation. */
@@ -52,8 +53,12 @@ class SlotMoveTest {
     addMove(MOVE_NANOS);
   }
 
-  @Test
-  void flashSaleOnAMovingSlotDelaysNoReadAndFailsNoWrite() {
+  /** With injected batch faults, a batch also waits for its lost or late rows. */
+  @ParameterizedTest
+  @CsvSource({"false, 1000", "true, 1100"})
+  void flashSaleOnAMovingSlotDelaysNoReadAndFailsNoWrite(
+      boolean injectsBatchFaults, int maxBatchMillis) {
+    scenario.injectsBatchFaults = injectsBatchFaults;
     IntStream.range(0, 3).forEach(scenario::addReadReplica);
     scenario.cachedCallsPerSecond = 500;
     addMove(5 * SECOND);
@@ -61,11 +66,10 @@ class SlotMoveTest {
     runAndCheck();
     assertThat(trace).filteredOn(line -> line.matches(".*node 0.*: move \\d is SEALED")).hasSize(2);
     assertThat(listCalls()).allMatch(TracedCall::succeeded);
-    // No call should take 1 s, but these do on some courses of the seed. See
-    // journal/bug-1806-slow-batch-in-a-handoff.md.
     assertThat(listCalls())
         .filteredOn(call -> call.latencyMillis >= 1000)
-        .allMatch(call -> call.kind.equals("batched write") && call.regionIndex == 2);
+        .allMatch(call -> call.kind.equals("batched write") || call.kind.equals("backfill"))
+        .allMatch(call -> call.latencyMillis < maxBatchMillis);
     List<TracedCall> reads =
         listCalls().stream()
             .filter(call -> call.kind.startsWith("DYNAMIC") && !call.hasSession)

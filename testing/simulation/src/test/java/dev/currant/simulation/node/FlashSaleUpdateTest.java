@@ -75,14 +75,31 @@ class FlashSaleUpdateTest {
     }
   }
 
+  /** After a cut between voters 0 and 1, all three are sequencers for a while (bug 2422). */
   @ParameterizedTest
-  @CsvSource({"0, 1", "0, 2", "1, 2"})
-  void cutLinkFailsNoUpdate(int firstIndex, int secondIndex) {
+  @CsvSource({"0, 1, 500", "0, 1, 507", "0, 1, 514", "0, 1, 521", "0, 2, 500", "1, 2, 500"})
+  void cutLinkFailsNoUpdate(int firstIndex, int secondIndex, int cutMillis) {
     shard.awaitSuccess(stock.startSet(0, LARGE_STOCK));
-    sendPurchases(500, 1, 0, 1, 2);
+    sendPurchases(cutMillis, 1, 0, 1, 2);
 
     shard.getLink(firstIndex, secondIndex).cutCount++;
     shard.getLink(secondIndex, firstIndex).cutCount++;
+    sendPurchases(1500, 1, 0, 1, 2);
+    shard.runFor(1000);
+
+    assertThat(errors).isEmpty();
+    assertThat(purchases).hasSize(sentCount);
+    assertSoldEachUnitOnce(LARGE_STOCK, 0);
+  }
+
+  /** Bug 2423. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "1, 2", "2, 1"})
+  void oneWayCutAtTheSequencerFailsNoUpdate(int senderIndex, int receiverIndex) {
+    shard.awaitSuccess(stock.startSet(0, LARGE_STOCK));
+    sendPurchases(500, 1, 0, 1, 2);
+
+    shard.getLink(senderIndex, receiverIndex).cutCount++;
     sendPurchases(1500, 1, 0, 1, 2);
     shard.runFor(1000);
 
