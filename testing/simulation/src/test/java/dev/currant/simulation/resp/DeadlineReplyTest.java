@@ -65,7 +65,8 @@ final class DeadlineReplyTest {
   @Test
   void nearCacheGetsNoLifetimeForAFinalRow() {
     Scenario replicas = new Scenario(1, 3, 2);
-    replicas.setRoundTripsMillis(100, 100, 100);
+    // Voter 2 is the sequencer, so voter 0 has the final row half a round trip after its result.
+    replicas.setRoundTripsMillis(115, 100, 100);
     replicas.initialFeatureLevel = FeatureLevel.RELEASE_0_3;
     try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
       servers.runUntilMillis(2000);
