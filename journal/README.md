@@ -198,6 +198,8 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [A summed `DBSIZE` after a reverted shrink](bug-2320-summed-dbsize-after-a-reverted-shrink.md)
 - [A forged token delays no write](bug-1741-forged-token-delays-writes.md)
 - [Three limits that follow from the design](bug-1743-token-from-just-before-a-cut.md)
+- [An empty voter copied an excluded one](bug-2346-empty-voter-copies-excluded-voter.md)
+- [A second forced recovery was refused](bug-2343-second-forced-recovery-is-refused.md)
 - [`cluster_state` hid isolated voters](bug-2400-cluster-state-hides-isolated-voters.md)
 - [A name with `@shard` changed `DBSIZE`](bug-2401-shard-name-changes-dbsize.md)
 - [Updates and a small stream buffer](bug-2420-receipts-overflow-a-small-stream-buffer.md)

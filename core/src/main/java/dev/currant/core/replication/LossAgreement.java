@@ -6,6 +6,7 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.LossProposal;
 import dev.currant.core.spi.LossRecord;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.core.time.Times;
 
 /**
  * A member's part in the agreement on a {@link LossProposal}. An asked voter accepts only if it can
@@ -15,6 +16,8 @@ import dev.currant.core.spi.PurgeState;
  * journal/bug-117-unheard-forced-recovery.md.
  */
 public final class LossAgreement {
+  private static final long MAX_OPPOSING_RECORD_AGE_NANOS = Times.SECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final GroupCommit commit;
@@ -24,6 +27,11 @@ public final class LossAgreement {
   private final long[] contactClocks;
 
   private int contactMask;
+
+  /** When a voter that the local record excludes last sent a record that excludes this one. */
+  private long opposingRecordNanos = Times.DISTANT_PAST;
+
+  private boolean acceptsOpposingRecord;
 
   LossAgreement(LocalReplica local, PeerSet peers, GroupCommit commit) {
     this.local = local;
@@ -111,6 +119,21 @@ public final class LossAgreement {
         > 0) {
       adoptProposal(proposal.withdrawRecord());
     }
+  }
+
+  /** Notes a packet with an opposing record, and returns whether it must be dropped. */
+  boolean deferOpposingRecord(long nowNanos) {
+    opposingRecordNanos = nowNanos;
+    return !acceptsOpposingRecord;
+  }
+
+  boolean hasOpposingRecord(long nowNanos) {
+    return opposingRecordNanos > nowNanos - MAX_OPPOSING_RECORD_AGE_NANOS;
+  }
+
+  /** The operator has given up the voter that could order the two records, so their clocks do. */
+  void acceptOpposingRecord(long nowNanos) {
+    acceptsOpposingRecord |= hasOpposingRecord(nowNanos);
   }
 
   private static boolean fencesVoter(LossProposal proposal, int memberId) {

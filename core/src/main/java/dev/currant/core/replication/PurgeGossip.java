@@ -59,7 +59,9 @@ public final class PurgeGossip {
     if (!peerState.equals(purgeBound.getState())) {
       boolean isSurvivor =
           header.lacksKeptEntries && !local.config.isReadReplica() && !peer.isReadReplica();
-      if (!isBehind(peerState) && (isSurvivor || !isExcludedBy(peerState.loss()))) {
+      boolean mayHoldLostRows =
+          isExcludedBy(peerState.loss()) || mayHaveCopiedExcludedVoter(peer, peerState.loss());
+      if (!isBehind(peerState) && (isSurvivor || !mayHoldLostRows)) {
         adoptState(peerState);
       } else if (!peer.isReadReplica()) {
         if (mayBeQueuedPacket()) {
@@ -85,9 +87,36 @@ public final class PurgeGossip {
     LossRecord loss = purgeBound.getState().loss();
     return deferExclusion(peer, header)
         || lossAgreement.isLinkFenced(peer, header.purgeState.proposal())
-        || (loss.excludesVoter(peer.index)
-            && !header.omitsPurgeState
-            && loss.isUnknownTo(header.purgeState.loss()));
+        || (!header.omitsPurgeState
+            && loss.isUnknownTo(header.purgeState.loss())
+            && (loss.excludesVoter(peer.index)
+                || (!peer.isReadReplica()
+                    && hasLostAcceptance(header.purgeState, loss, local.config.replicaIndex()))));
+  }
+
+  /**
+   * A voter that {@code loss} asked may since have started on an empty or old disk, and caught up
+   * from an excluded voter that does not know the record yet.
+   */
+  private boolean mayHaveCopiedExcludedVoter(Peer peer, LossRecord loss) {
+    return !local.config.isReadReplica()
+        && !local.isDiskComplete()
+        && !loss.excludesVoter(local.config.replicaIndex())
+        && loss.isUnknownTo(purgeBound.getState().loss())
+        && hasLostAcceptance(purgeBound.getState(), loss, peer.index)
+        && local.getHighestHeardClock() > loss.keptClock();
+  }
+
+  /**
+   * Returns whether {@code state} has no trace of the forced recovery {@code loss}, although every
+   * asked voter has stored its proposal. If its own record excludes {@code holderIndex}, the member
+   * that has {@code loss}, it may be the later one: see {@link #rejectConcurrentRecord}.
+   */
+  private static boolean hasLostAcceptance(PurgeState state, LossRecord loss, int holderIndex) {
+    return loss.unaskedVoterMask() != 0
+        && state.proposal().record().keptClock() != loss.keptClock()
+        && state.proposal().withdrawnSequence() < loss.sequence()
+        && !state.loss().excludesVoter(holderIndex);
   }
 
   /**
@@ -146,7 +175,7 @@ public final class PurgeGossip {
       return peerLoss.cutoffClock() > purgeBound.getDurableState().loss().cutoffClock();
     }
     if (peerLoss.excludesVoter(local.config.replicaIndex())) {
-      return !header.lacksKeptEntries;
+      return !header.lacksKeptEntries && lossAgreement.deferOpposingRecord(local.getNowNanos());
     }
     // Every asked voter has stored the record's proposal.
     if (!local.isDiskComplete()

@@ -75,6 +75,7 @@ public final class Recovery {
       return true;
     }
     lossAgreement.withdrawStalledProposal(local.getNowNanos());
+    lossAgreement.acceptOpposingRecord(local.getNowNanos());
     ForcedRecovery attempt = new ForcedRecovery(local, peers, commit, lossAgreement);
     boolean isAccepted = attempt.hasWriteQuorum() && generations.isShardDataReachable();
     if (isAccepted && (state instanceof CatchingUp || state instanceof Forcing)) {
@@ -287,6 +288,10 @@ public final class Recovery {
               .formatted(local.slots.shardIndex)
           : "no voter has the shard's data; create a new cluster with 'cluster init', or start an erased shard empty with 'cluster init --shard %d --force'"
               .formatted(local.slots.shardIndex);
+    }
+    if (lossAgreement.hasOpposingRecord(local.getNowNanos())) {
+      return describeQuorum()
+          + "; this voter and a peer have forced recoveries that exclude each other, and only the missing voter can order them. For FORCERECOVERY, send it twice: the first rebuilds this voter from that peer";
     }
     int foreignCount = generations.countForeignVoters();
     return describeQuorum()

@@ -337,6 +337,82 @@ class ExcludedSurvivorTest {
     assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).contains(0).doesNotContain(1);
   }
 
+  /** Bug 2346. Voter 0 catches up from the excluded voter before it hears of the record. */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "restart", "one-way cut"})
+  void emptyVoterKeepsNoRowsOfAnExcludedDonor(String furtherFault) {
+    startShard(3);
+    disconnectNode(readReplicaIndex);
+    loseWriteOfVoterTwo();
+    disconnectNode(1);
+    eraseDisk(0);
+    reconnectNode(2);
+    shard.runFor(3000);
+    assertThat(shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(LOST_KEY))
+        .isNotNull();
+
+    if (furtherFault.equals("restart")) {
+      shard.killNode(0, 0);
+      shard.runFor(2000);
+    } else if (furtherFault.equals("one-way cut")) {
+      shard.changeLinksFrom(1, link -> link.maxPacketBytes = 0);
+    }
+    reconnectNode(1);
+    shard.runFor(2000);
+    shard.changeLinksFrom(1, link -> link.maxPacketBytes = Integer.MAX_VALUE);
+    reconnectNode(readReplicaIndex);
+
+    assertOnlyOldRowRemains();
+    assertThat(shard.getNode(1).getDiscardCount()).isZero();
+  }
+
+  /** An expected failure: see journal/bug-2346-empty-voter-copies-excluded-voter.md. */
+  @Test
+  void knownIssueEmptyVoterKeepsRowsOfAnExcludedDonorThatHasAnEarlierRecord() {
+    startShard(3);
+    disconnectNode(1);
+    shard.getNode(0).rebootMachine();
+    forceRecovery();
+    reconnectNode(1);
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+    disconnectNode(readReplicaIndex);
+    loseWriteOfVoterTwo();
+    disconnectNode(1);
+    eraseDisk(0);
+    reconnectNode(2);
+    shard.runFor(3000);
+
+    IntStream.of(1, readReplicaIndex).forEach(this::reconnectNode);
+
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).contains(0);
+  }
+
+  /** Bug 2343. Voter 1 has a record that excluded voter 2, and misses the next one. */
+  @Test
+  void voterThatWaitsForTheCommonVoterCanBeForced() {
+    startShard(3);
+    excludeVoters(1);
+    reconnectNode(2);
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).hasSize(4);
+    disconnectNode(1);
+    shard.getNode(0).rebootMachine();
+    forceRecovery();
+    shard.writeKey(NEW_KEY, VALUE);
+    disconnectNode(0);
+    shard.killNode(1, 0);
+    reconnectNode(1);
+    shard.runFor(3000);
+    assertThat(shard.getReplica(1).describeStatus().get("waiting_for")).contains("send it twice");
+
+    assertThat(shard.getReplica(1).forceRecovery()).isFalse();
+    shard.runFor(3000);
+    assertThat(shard.getReplica(1).forceRecovery()).isTrue();
+
+    shard.runUntil(() -> shard.getNode(1).isServing());
+    reconnectNode(0);
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(4);
+  }
+
   /** Bug 2160. */
   @Test
   void excludedVoterWithLeadingClocksIsRebuilt() {
@@ -370,6 +446,17 @@ class ExcludedSurvivorTest {
     reconnectNode(2);
     forceRecovery();
     shard.writeKey(NEW_KEY, VALUE);
+  }
+
+  /** A forced recovery gives up {@link #LOST_KEY}. Voter 2 has it, and stays disconnected. */
+  private void loseWriteOfVoterTwo() {
+    disconnectNode(1);
+    shard.writeKey(LOST_KEY, VALUE);
+    shard.runFor(2000);
+    disconnectNode(2);
+    eraseDisk(0);
+    reconnectNode(1);
+    forceRecovery();
   }
 
   private void assertOnlyRowsOfTheLaterRecoveryRemain() {
