@@ -200,6 +200,9 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [Three limits that follow from the design](bug-1743-token-from-just-before-a-cut.md)
 - [An empty voter copied an excluded one](bug-2346-empty-voter-copies-excluded-voter.md)
 - [A second forced recovery was refused](bug-2343-second-forced-recovery-is-refused.md)
+- [`IFVERSION` applied at another version](bug-2402-ifversion-accepts-an-earlier-version.md)
+- [A read between two updates ignored `FALLBACK`](bug-2403-grouped-read-ignores-fallback.md)
+- [A late read replica kept lost writes](bug-2347-late-read-replica-keeps-lost-writes.md)
 - [`cluster_state` hid isolated voters](bug-2400-cluster-state-hides-isolated-voters.md)
 - [A name with `@shard` changed `DBSIZE`](bug-2401-shard-name-changes-dbsize.md)
 - [Updates and a small stream buffer](bug-2420-receipts-overflow-a-small-stream-buffer.md)

@@ -13,7 +13,7 @@ From feature level 3 on, a read between two writes of a group joins it as `Updat
 
 - Each such read is a copy of the row, or of the fields that it names. The sequencer ends the group before a read of over 64 KiB, after 1 MiB of reads, or when its [window](bug-1540-update-replies-exhaust-heap.md) is full. It then sends fewer replies, and the node starts the remaining commands again. A retry gets the same replies from the receipt.
 - If the group did nothing, its reads run as usual. If its outcome is unknown, they get `UNAVAILABLE`, since they could otherwise see later updates.
-- Reads with leases or attributes join no group. The first version also excluded `DEADLINE` and `FALLBACK`, and copied the whole hash for `HGET`. A model tester showed that the backlog remained in all three cases (bug 1662). The price is that a read with `FALLBACK` can now fail, between two updates that get `UNKNOWN`.
+- Reads with leases or attributes join no group. The first version also excluded `DEADLINE` and `FALLBACK`, and copied the whole hash for `HGET`. A model tester showed that the backlog remained in all three cases (bug 1662). The price is that a read with `FALLBACK` can now fail, between two updates that get `UNKNOWN` ([bug 2403](bug-2403-grouped-read-ignores-fallback.md)).
 - `PipelineWindow` judges a grouped read like an update. Before that, a hash of 2 kB at 1,000 sales/s had a p50 of 2.3 s, because the window shrank.
 
 ## Rejected, by reasoning

@@ -17,7 +17,7 @@
 **Rejected, by reasoning:** a new generation after every recovery of W unproven disks. That needs no evidence and misses nothing. But each power loss of two regions, and each reboot of a one-machine cluster,
 would rebuild the read replicas, and an interrupted import could go on only with `--restart`, which overwrites live writes. That would harm runs within the assumption for the sake of one outside it.
 
-**Late witnesses.** If all N voters recover on unproven disks, each also remembers the clocks between the end of those disks and that recovery (`UnprovenOutage`). After a power loss, no read replica can have stopped in between. One that returns with such a clock proves the loss, and the voter records it then.
+**Late witnesses.** If all N voters recover, W of them on unproven disks ([2347](bug-2347-late-read-replica-keeps-lost-writes.md)), each of those also remembers the clocks between the end of those disks and that recovery (`UnprovenOutage`). After a power loss, no read replica can have stopped in between. One that returns with such a clock proves the loss, and the voter records it then.
 A read replica reports its clock as of the time at which it last followed that voter, since a fetch from another one would hide the evidence.
 
 **Bug 2240.** The first version did so for W voters. A model that tested recoveries rebooted two on intact disks, and paused the third. Its last watermark lay inside the outage and became a read replica's clock, so the shard began a generation without a loss. `GenerationTest.rebootsBesideAPausedVoterKeepTheGeneration` covers that.

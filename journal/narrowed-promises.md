@@ -9,6 +9,8 @@ In that case the docs state the promise as before, and the gap is a [known issue
 | `DBSIZE` counts the node's shard | 394 | Kept again: [2401](bug-2401-shard-name-changes-dbsize.md) |
 | A `DEL` takes as long as any write, and its count comes from a separate read | 1723 | Kept again: [the fix is undone](bug-1723-concurrent-deletes-both-count.md#the-fix-that-was-undone), since an exact count needs an update's round trips |
 | A backlog in the Java client gives `BUSY` within half of a deadline | 1901 | Kept again: [2480](bug-2480-late-busy-behind-a-full-link.md) |
+| `IFVERSION` applies only at that version | 1661 | Kept again: [2402](bug-2402-ifversion-accepts-an-earlier-version.md) |
+| A read with `FALLBACK` gets the local row | 1549 | Kept again, apart from a gap: [2403](bug-2403-grouped-read-ignores-fallback.md) |
 | After `CONFLICT`, nothing was done | 1503 | [Wording restored](#conflict) |
 | A restart after a crash needs one peer | 584 | [Gap](#a-restart-beside-a-paused-peer) |
 | `FORCERECOVERY` needs W-1 peers | 581 | [Gap](#forced-recovery-beside-silent-shards) |

@@ -156,9 +156,7 @@ public final class DiskEvidence {
             >= local.config.writeQuorum();
   }
 
-  /**
-   * Call it while this voter recovers on an unproven disk. {@code selector} finds others that do.
-   */
+  /** Call it while W voters recover on unproven disks. {@code selector} finds all that recover. */
   void observeOutage(Predicate<Peer> selector) {
     List<ReceivedReport> reports = listReports(/* includesLocal= */ true, selector);
     if (reports.size() == local.config.replicaCount()) {

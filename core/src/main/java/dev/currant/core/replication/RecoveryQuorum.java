@@ -5,6 +5,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
 import java.util.function.Predicate;
@@ -37,8 +38,10 @@ final class RecoveryQuorum {
         lastUnprovenSyncNanos = nowNanos;
       }
     }
-    if (!local.isDiskComplete()) {
-      evidence.observeOutage(peer -> isRecoveringUnproven(peer, nowNanos));
+    if (!local.isDiskComplete()
+        && peers.countPeers(peer -> isRecovering(peer, nowNanos) && !hasCompleteDisk(peer))
+            >= local.config.getWriteQuorumPeerCount()) {
+      evidence.observeOutage(peer -> isRecovering(peer, nowNanos));
     }
   }
 
@@ -109,11 +112,12 @@ final class RecoveryQuorum {
     return peer.getIncoming().isSynchronized(local.getVisibleThrough());
   }
 
-  private static boolean isRecoveringUnproven(Peer peer, long nowNanos) {
+  private static boolean isRecovering(Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
     return peer.isReachable(nowNanos)
-        && !peer.isReachableVoter(nowNanos)
-        && peer.getIncoming().getIdentity() != null
-        && !hasCompleteDisk(peer);
+        && status != null
+        && !status.voting()
+        && peer.getIncoming().getIdentity() != null;
   }
 
   private static boolean hasCompleteDisk(Peer peer) {

@@ -98,10 +98,6 @@ final class BatchEvaluator {
                 : attributes.getBlindWriteVersion(base.getVersion()));
     this.evaluator = new UpdateEvaluator(state, stamp, unixMillis, hashIndexer);
     evaluator.setReachedUnixMillis(Math.min(unixMillis, clock.getUnixMillis(nowNanos)));
-    // The original version of a tombstone may be that of a value which has expired.
-    if (attributes.isRewrite() && base.getValue() != null) {
-      evaluator.setOriginalVersion(attributes.originalVersion());
-    }
     this.lastVersion = stamp;
   }
 
@@ -184,7 +180,7 @@ final class BatchEvaluator {
                 update ->
                     update instanceof Update.Replace replace
                         && replace.expectedVersion() != Update.Replace.ANY_VERSION
-                        && replace.expectedVersion() < evaluator.getLowestMatchingVersion())
+                        && replace.expectedVersion() < evaluator.getVersion())
         && evaluateIfUnchanged(attempt) != null;
   }
 

@@ -83,6 +83,7 @@ public final class Sequencer {
   private final UnchangedRowReader unchangedRows;
   private final RowLookup rowLookup;
   private final NearDeadlines nearDeadlines;
+  private final RewritePauses rewritePauses;
   private final RowLookup smallRowLookup;
   private final TokenBucket largeRowBudget = new TokenBucket(LARGE_ROW_BURST_SECONDS);
   private final Map<Integer, AttemptSender> sendersByIndex = new HashMap<>();
@@ -115,6 +116,7 @@ public final class Sequencer {
     this.writes = writes;
     this.selector = selector;
     this.nearDeadlines = new NearDeadlines(local, peers);
+    this.rewritePauses = new RewritePauses(local, peers);
     this.queues = new KeyQueues(local, table, new ResultWindow(local, peers));
     this.unchangedRows = new UnchangedRowReader(local, reader, queues.window, queues::addAttempt);
     this.rounds =
@@ -331,6 +333,7 @@ public final class Sequencer {
     List<Attempt> unchanged = new ArrayList<>();
     List<Attempt> changing = new ArrayList<>(batch.attempts.size());
     for (Attempt attempt : batch.attempts) {
+      rewritePauses.observeAttempt(attempt, highest, nowNanos);
       boolean isUnchanged = evaluator.evaluateIfUnchanged(attempt) != null;
       if (!hasRoomForResult && !evaluator.isOutdated(attempt)) {
         attempt.sendTemporaryBusy(LARGE_ROWS_MESSAGE);
@@ -346,7 +349,11 @@ public final class Sequencer {
     }
     unchanged.removeIf(attempt -> nearDeadlines.tryDeferCreation(attempt, highest, nowNanos));
     // An attempt that changes nothing must still follow the earlier writes that are unconfirmed.
-    unchanged.removeIf(attempt -> !evaluator.isOutdated(attempt) && batch.attempts.add(attempt));
+    unchanged.removeIf(
+        attempt ->
+            !evaluator.isOutdated(attempt)
+                && (rewritePauses.tryDeferAttempt(attempt, highest, nowNanos)
+                    || batch.attempts.add(attempt)));
     if (!unchanged.isEmpty()) {
       unchangedRows.answerAttempts(
           queue.key, queue.slot, highest.getSizeBytes(), Long.MAX_VALUE, unchanged, nowNanos);

@@ -46,7 +46,6 @@ public final class UpdateEvaluator {
   private long sequence;
   private long version;
   private long blindWriteVersion;
-  private long originalVersion = Long.MAX_VALUE;
   private boolean changed;
 
   /**
@@ -98,11 +97,6 @@ public final class UpdateEvaluator {
     return decision.mutation == null ? decision.reply : null;
   }
 
-  /** Notes that the base has had its value and deadline since {@code originalVersion}. */
-  public void setOriginalVersion(long originalVersion) {
-    this.originalVersion = originalVersion;
-  }
-
   /**
    * Sets the time through which an absolute deadline deletes the key, if the wall clocks may not
    * have reached the constructor's {@code unixMillis}.
@@ -111,9 +105,9 @@ public final class UpdateEvaluator {
     this.reachedUnixMillis = reachedUnixMillis;
   }
 
-  /** Returns the lowest {@code IFVERSION} that holds now. */
-  public long getLowestMatchingVersion() {
-    return changed ? version : Math.min(version, originalVersion);
+  /** Returns the {@code IFVERSION} that holds now. */
+  public long getVersion() {
+    return version;
   }
 
   /** Returns whether the base has expired or an update has been applied. */
@@ -186,8 +180,7 @@ public final class UpdateEvaluator {
 
   private Decision decideReplace(Update.Replace update) {
     if (update.expectedVersion() != Update.Replace.ANY_VERSION
-        && (update.expectedVersion() < getLowestMatchingVersion()
-            || update.expectedVersion() > version)) {
+        && update.expectedVersion() != version) {
       return keepRow(Status.VERSION_MISMATCH, version);
     } else if (update.sequence() != NO_SEQUENCE && update.sequence() <= sequence) {
       return keepRow(Status.SEQUENCE_NOT_ABOVE, sequence);

@@ -182,6 +182,11 @@ public final class Forwarder {
     return routers.get(shardIndex).writeFence;
   }
 
+  /** Returns a clock that a voter of the shard has just reported, or 0. Thread-safe. */
+  public long findReportedClock(int shardIndex) {
+    return routers.get(shardIndex).findReportedClock();
+  }
+
   /** Call it after the shard's fence has recorded an abandoned write of {@code slot}. */
   public void recordAbandonedSlot(int shardIndex, int slot) {
     afterClocksBySlot.accumulateAndGet(slot, getWriteFence(shardIndex).getAfterClock(), Math::max);

@@ -40,6 +40,11 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   /** The interval between searches for cancelled writes grows with the requests to search. */
   private static final long SEARCH_INTERVAL_NANOS_PER_REQUEST = 1000;
 
+  /** A shard can lose the lead of its clock in a longer outage. */
+  private static final long MAX_CLOCK_REPORT_AGE_NANOS = 1_000_000_000;
+
+  private record ClockReport(long shardClock, long arrivalNanos) {}
+
   final WriteFence writeFence = new WriteFence();
   final AtomicBoolean unreachable = new AtomicBoolean();
   final CopySurvey copySurvey;
@@ -63,6 +68,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
   private long lastRequestId;
   private boolean tickScheduled;
   private long lastSearchNanos;
+  private volatile ClockReport clockReport = new ClockReport(0, 0);
 
   ShardForwarder(
       Link.Context context, int shardIndex, Map<Integer, Topology.Node> targetsByMemberId) {
@@ -266,10 +272,21 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     boolean healthChanged = updateHealth(nowNanos);
     if (reply != null) {
       router.recordHealthReply(link, reply, wasServing, sentNanos, nowNanos);
+      if (link.isVoter() && reply.shardClock().isPresent()) {
+        clockReport = new ClockReport(reply.shardClock().getAsLong(), nowNanos);
+      }
     }
     if (healthChanged) {
       router.rerouteRequests(nowNanos);
     }
+  }
+
+  /** See {@link Forwarder#findReportedClock}. */
+  long findReportedClock() {
+    ClockReport report = clockReport;
+    return context.getNanos() - report.arrivalNanos < MAX_CLOCK_REPORT_AGE_NANOS
+        ? report.shardClock
+        : 0;
   }
 
   private void startRequest(ForwardedRequest request) {

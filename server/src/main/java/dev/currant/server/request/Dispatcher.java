@@ -17,6 +17,7 @@ public final class Dispatcher implements KeyLane.Runner {
   final WriteRouter writes;
   private final RemoteCalls remoteCalls;
   private final IoThread thread;
+  private final Forwarder forwarder;
 
   public Dispatcher(
       NodeConfig config,
@@ -26,6 +27,7 @@ public final class Dispatcher implements KeyLane.Runner {
       HandbackFence handbackFence,
       RandomGenerator random) {
     this.thread = thread;
+    this.forwarder = forwarder;
     this.shard = new LocalShard(config, replicas, thread.getEventLoop(), forwarder, handbackFence);
     this.remoteCalls =
         new RemoteCalls(
@@ -46,6 +48,15 @@ public final class Dispatcher implements KeyLane.Runner {
   /** Returns an id that no other client clock of this node has. */
   public long createClientClockId() {
     return thread.getResources().lastClientClockId.incrementAndGet();
+  }
+
+  /** Returns a recent clock that the shard of {@code slot} has reached, or 0 if none is known. */
+  long findReachedClock(int slot) {
+    LocalReplicaView view = shard.getServingView();
+    if (view != null && shard.ownsSlot(slot)) {
+      return view.instance().replica().getSessionClock();
+    }
+    return forwarder.findReportedClock(shard.getShardIndex(slot));
   }
 
   RemoteCalls getRemoteCalls() {

@@ -10,6 +10,7 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class ReadRequest extends KeyRequest {
   private int existingKeyCount;
   private long replyBytes;
   private boolean hasAnswer;
+
+  /** Null unless {@link #limitVersion} was called. */
+  private @Nullable IdentityHashMap<Operation, Long> maxVersionsByRead;
 
   public ReadRequest(
       ReplyQueue queue,
@@ -117,6 +121,27 @@ public final class ReadRequest extends KeyRequest {
             && read.deadlineNanos - dispatcher.getClock().getMonotonicNanos() <= 0
         ? Outcome.createFailure(ErrorCode.DEADLINE, Operation.EXPIRED_IN_QUEUE)
         : Outcome.createGroupedRead(reply);
+  }
+
+  /** See {@link Dispatcher#findReachedClock}. */
+  long findReachedClock(int slot) {
+    return dispatcher.findReachedClock(slot);
+  }
+
+  /** Fails {@code read} if it finds a higher version, which may include later updates. */
+  void limitVersion(Operation read, long maxVersion) {
+    if (maxVersionsByRead == null) {
+      maxVersionsByRead = new IdentityHashMap<>();
+    }
+    maxVersionsByRead.put(read, maxVersion);
+  }
+
+  private Outcome getLimitedOutcome(Operation read) {
+    Outcome outcome = read.getOutcome();
+    return maxVersionsByRead != null
+            && outcome.version > maxVersionsByRead.getOrDefault(read, Long.MAX_VALUE)
+        ? UpdateGroup.AMBIGUOUS_READ
+        : outcome;
   }
 
   Update convertToUpdate() {
@@ -249,7 +274,7 @@ public final class ReadRequest extends KeyRequest {
     for (Operation operation : operations) {
       writer.writeRaw(encodedItems, offset, operation.replyOffset - offset);
       offset = operation.replyOffset;
-      Outcome outcome = operation.getOutcome();
+      Outcome outcome = getLimitedOutcome(operation);
       // A dead operation in the old generation would keep its value until a major collection.
       operation.outcome = null;
       if (outcome.errorCode == null) {

@@ -18,6 +18,11 @@ import java.util.List;
 public final class UpdateGroup {
   public static final int MAX_UPDATE_COUNT = 4096;
 
+  static final Outcome AMBIGUOUS_READ =
+      Outcome.createFailure(
+          ErrorCode.UNAVAILABLE,
+          "the read lies between updates of its key whose outcome is unknown");
+
   /**
    * Collects the clocks of the replica that answers. It starts empty, because the members may
    * belong to different sessions, and one's invalid token must not reach another.
@@ -28,6 +33,9 @@ public final class UpdateGroup {
   private final List<Operation> members = new ArrayList<>(1);
   private final List<Update> updates = new ArrayList<>(1);
   private int sizeBytes;
+
+  /** The result's version exceeds it. Set only if a read has {@code FALLBACK}. */
+  private long startClock;
 
   UpdateGroup(Operation first) {
     this.first = first;
@@ -119,9 +127,17 @@ public final class UpdateGroup {
     return true;
   }
 
-  /** Starts the members' deadlines, and gives the first member the earliest of a write. */
+  /**
+   * Starts the members' deadlines, and gives the first member the earliest of a write. Call it
+   * before each attempt.
+   */
   void startDeadlines(long nowNanos) {
     for (Operation member : members) {
+      if (member.request instanceof ReadRequest read && read.settings.options.hasFallback()) {
+        startClock = Math.max(startClock, read.findReachedClock(member.slot));
+        RequestOptions options = first.request.settings.options;
+        options.afterClock = Math.max(options.afterClock, startClock);
+      }
       member.startDeadline(nowNanos);
       member.request.beginWait(member, WaitReason.REPLICATION, nowNanos);
       if (member.write && member.deadlineNanos - first.deadlineNanos < 0) {
@@ -147,22 +163,18 @@ public final class UpdateGroup {
 
   /**
    * Gives each member its part of the group's {@code outcome}. Returns the members that must start
-   * again: those after an early end, or the reads of a group that did nothing.
+   * again: those after an early end, the reads of a group that did nothing, and those with {@code
+   * FALLBACK} of a group whose outcome is unknown.
    */
   List<Operation> finishMembers(Outcome outcome) {
     List<Operation> unfinished = new ArrayList<>(0);
     List<UpdateReply> replies = outcome.updateReplies;
     int replyIndex = 0;
     for (Operation member : members) {
-      if (outcome.errorCode != null && (member.write || outcome.errorCode.mayHaveReachedRow())) {
+      if (outcome.errorCode != null
+          && (member.write || (outcome.errorCode.mayHaveReachedRow() && !tryLimitRead(member)))) {
         // A later read could see the updates that follow this one.
-        finishMember(
-            member,
-            member.write
-                ? outcome
-                : Outcome.createFailure(
-                    ErrorCode.UNAVAILABLE,
-                    "the read lies between updates of its key whose outcome is unknown"));
+        finishMember(member, member.write ? outcome : AMBIGUOUS_READ);
       } else if (replyIndex < replies.size()) {
         int endIndex = Math.min(replies.size(), replyIndex + countUpdates(member));
         member.request.settings.token.mergeToken(replyToken);
@@ -180,6 +192,15 @@ public final class UpdateGroup {
       }
     }
     return unfinished;
+  }
+
+  /** Lets a read with {@code FALLBACK} run again, if its row is older than the group's result. */
+  private boolean tryLimitRead(Operation member) {
+    if (member.request instanceof ReadRequest read && read.settings.options.hasFallback()) {
+      read.limitVersion(member, startClock);
+      return true;
+    }
+    return false;
   }
 
   private static void finishMember(Operation member, Outcome outcome) {

@@ -243,6 +243,27 @@ class GenerationTest {
     assertThat(shard.getReplica(0).getGeneration()).isNotEqualTo(generation);
   }
 
+  /** Bug 2347. Voter 2 has only crashed, and lacks the write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateReadReplicaProvesALossBesideACompleteDisk(boolean losesWrite) {
+    startShard(3, 2);
+    Generation generation = shard.getReplica(0).getGeneration();
+    shard.killNode(2, 4000);
+    shard.runFor(2000);
+    shard.writeKey(NEW_KEY, VALUE);
+    shard.runFor(1500);
+    shard.killNode(3, 10_000);
+
+    for (int index = 0; index < 2; index++) {
+      shard.restartWithDisk(
+          index, losesWrite ? oldDisks.get(index) : shard.getNode(index).getDisk());
+    }
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(losesWrite ? 0 : 4);
+    assertThat(shard.getReplica(0).getGeneration().equals(generation)).isEqualTo(!losesWrite);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 500, 2100, 2500, 3000, 6000})
   void powerLossKeepsTheGenerationWheneverAReadReplicaRestarts(int delayMillis) {

@@ -14,6 +14,7 @@ import dev.currant.simulation.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,28 +120,68 @@ class UnchangedUpdateOrderTest {
     assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isTrue();
   }
 
-  /** Bug 1661. */
+  /** Bug 2402. */
   @Test
-  void versionFromBeforeARewriteStillMatches() {
+  void versionFromBeforeARewriteDoesNotMatch() {
     long version = shard.awaitSuccess(counter.startSet(0, 0));
     shard.killNode(2, /* downMillis= */ 10_000);
     shard.runFor(1000);
     var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
     long rewriteVersion = counter.getRow(0).getVersion();
-    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
-    assertThat(rewriteVersion).isStrictlyBetween(version, counter.getRow(0).getVersion());
+    assertThat(rewriteVersion).isGreaterThan(version);
 
-    List<UpdateReply> replies =
-        shard.awaitSuccess(
-            counter.startUpdates(
-                0,
-                List.of(
-                    createCompareAndSet(version - 1),
-                    createCompareAndSet(rewriteVersion),
-                    createCompareAndSet(version)),
-                new RequestOptions()));
+    assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
+    assertThat(runUpdate(0, createCompareAndSet(rewriteVersion)).isApplied()).isTrue();
+  }
 
-    assertThat(replies).map(UpdateReply::isApplied).containsExactly(false, true, false);
+  /** Bug 1661. Each poll would otherwise raise the version. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, false",
+    "0, 2, false",
+    "1, 0, false",
+    "1, 2, false",
+    "2, 0, false",
+    "2, 1, false",
+    "0, 2, true",
+    "2, 0, true"
+  })
+  void compareAndSetSucceedsBesidePollsWhileAVoterIsDown(
+      int deadIndex, int clientIndex, boolean isMissing) {
+    shard.writeKey(0, isMissing ? null : formatValue(0));
+    shard.killNode(deadIndex, /* downMillis= */ 60_000);
+    shard.runFor(1000);
+    List<CompletableFuture<?>> polls = new ArrayList<>();
+    Runnable poll =
+        () -> {
+          int nodeIndex = (deadIndex + 1 + polls.size() % 2) % 3;
+          polls.add(
+              counter.startUpdates(
+                  nodeIndex,
+                  List.of(createUpdate(LaterUpdate.DELETE_IF_EQUAL)),
+                  new RequestOptions()));
+          shard.runFor(5);
+        };
+    IntStream.range(0, 200).forEach(_ -> poll.run());
+
+    CompletableFuture<List<UpdateReply>> update;
+    do {
+      assertThat(polls).as("polls until one second after the first read").hasSizeLessThan(400);
+      update =
+          counter
+              .startPlainRead(clientIndex)
+              .thenCompose(
+                  read ->
+                      counter.startUpdates(
+                          clientIndex,
+                          List.of(createCompareAndSet(read.row.version)),
+                          new RequestOptions()));
+      while (!update.isDone()) {
+        poll.run();
+      }
+    } while (!update.join().getFirst().isApplied());
+
+    polls.forEach(shard::awaitSuccess);
   }
 
   @ParameterizedTest
@@ -151,17 +192,6 @@ class UnchangedUpdateOrderTest {
     shard.killNode(2, /* downMillis= */ 10_000);
     var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
     shard.runFor(waitMillis);
-
-    assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
-  }
-
-  /** An expected failure: see journal/bug-1661-rewrites-starve-compare-and-set.md. */
-  @Test
-  void knownIssueRewriteOfAMissingKeyFailsItsEarlierVersion() {
-    long version = shard.writeKey(0, /* value= */ null);
-    shard.killNode(2, /* downMillis= */ 10_000);
-    shard.runFor(1000);
-    var _ = runUpdate(0, createUpdate(LaterUpdate.DECREMENT));
 
     assertThat(runUpdate(0, createCompareAndSet(version)).isApplied()).isFalse();
   }

@@ -62,6 +62,46 @@ final class FallbackTest {
     assertAnswer(sendTagged(reader, 99, "CGET", key, "FALLBACK", "90"), "new", "watermark");
   }
 
+  /** Bug 2403. The second shard's node forwards the key. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 5", "1, 2"})
+  void readBetweenUpdatesWithAnUnknownOutcomeFallsBack(int shardIndex, int nodeIndex) {
+    assertAnswer(
+        readBetweenUnknownUpdates(shardIndex, nodeIndex, /* isBusy= */ true), "old", "fallback");
+  }
+
+  /** An expected failure: see journal/bug-2403-grouped-read-ignores-fallback.md. */
+  @Test
+  void knownIssueReadBetweenUnknownUpdatesFailsAtAnIdleForwarder() {
+    assertThat(readBetweenUnknownUpdates(1, FAR_VOTER, /* isBusy= */ false).getErrorName())
+        .isEqualTo("UNAVAILABLE");
+  }
+
+  /** The updates leave region c just before the cut, and their replies do not return. */
+  private RespValue readBetweenUnknownUpdates(int shardIndex, int nodeIndex, boolean isBusy) {
+    startServers();
+    RespConnection reader = servers.connectTo(shardIndex, nodeIndex);
+    assertThat(sendUntagged(reader, "GETSET", key, "old")).hasToString("old");
+    if (isBusy) {
+      runUntil(CUT_START_MILLIS - 300);
+      var _ = servers.sendCommand(reader, "GET", key);
+    }
+    runUntil(CUT_START_MILLIS - 20);
+    List<RespValue> replies = new ArrayList<>();
+    for (String command : List.of("GETSET K first", "CGET K FALLBACK 5", "GETSET K second")) {
+      reader.addCommand(
+          List.of(command.replace(" K", " " + key).split(" ", -1)),
+          /* tagged= */ false,
+          replies::add);
+    }
+    reader.flushCommands();
+    runUntil(CUT_START_MILLIS + 2000);
+    assertThat(List.of(replies.get(0), replies.get(2)))
+        .map(RespValue::getErrorName)
+        .containsOnly("UNKNOWN");
+    return replies.get(1);
+  }
+
   /** An expected failure of bug 1743. The session's row is long since in region c. */
   @Test
   void knownIssueSessionFailsAfterAReadInAnotherRegionJustBeforeTheCut() {
