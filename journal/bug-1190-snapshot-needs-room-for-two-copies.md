@@ -15,7 +15,7 @@
 
 **Wrong guesses.**
 
-- A round was expected to need twice its size. Its compaction also rewrites the two table files of up to 128 MiB at its ends. So the test, with 33 MB of rows, cannot count a compaction's output.
+- A round was expected to need twice its size. Its compaction also rewrites the two table files of up to 128 MiB at its ends. So the first test, with 33 MB of rows, does not count a compaction's output. A second one does, with smaller table files, and found [bug 2440](bug-2440-snapshot-rounds-stall.md).
 - Compacting only after a failed fetch was planned first. By reading, that loses the donor's log, and eight parallel downloads may finish no file.
 
 **What stays,** by reasoning. The rounds need about 700 MiB, and more if level 0 has large files that span all slots. A round whose compaction takes over 30 s loses the donor's hold on its log. A catch-up that never ends for another reason still pauses bulk loads.

@@ -352,7 +352,7 @@ A model that wrote none of them read the diff of every changed or deleted test, 
 | `59be8e6d`: the seeds' raw clients and two cases of `RequestFaultTest` send `UNLINK` instead of `DEL` | **Weaker.** The checks of order, staleness and availability no longer see a `DEL` from these clients. `DeleteSeedTest` checks only the counts, for one key beside `SETNX`, on 24 seeds, and limits no failures. The promise check still sends `DEL`, but CI does not run it. |
 | `55970507`: `SlotMoveTest` no longer requires a call of 1 s | **Weaker.** Bug 1806 is open and has no expected failure. Its exemption remains although this seed no longer needs it, so the far region's batched writes can become slow unnoticed. |
 | `OpenSeedTest` lost seed 50004368 | **Weaker.** The seed took another course. `FarWriteBesideUpdateTest` shows its cause, but not its failure rate. |
-| `7a576e7f`: `DiskSpaceTest`, bug 1190 | Another workload and disk model, which omits a running compaction's output. It **cannot show that the rounds never fill the disk**. The old case still expects a refusal. |
+| `7a576e7f`: `DiskSpaceTest`, bug 1190 | Another workload and disk model, which omits a running compaction's output. It **cannot show that the rounds never fill the disk**. The old case still expects a refusal. [A later test](bug-2440-snapshot-rounds-stall.md) counts that output. |
 | `7a576e7f`: `PendingEntryLogTest` replaces a case of `RecoveryTest` | It checks that the entry is logged again. **No test measures the log's size** while an entry stays pending. |
 | `7a576e7f`: `CompletenessMarkerTest` accepts steps of up to 4 s | Weaker by design: a restore within 5 s of its snapshot keeps the proof. What stays of bug 1747 has no expected failure. |
 | `2447c146`: `UpdateOverloadTest` compares one sender with its measured peak | Justified, since the target is relative to the peak. The old expected failure needed 4,800/s to end; 4,000/s now passes. Stricter for three senders. |

@@ -16,6 +16,7 @@ import dev.currant.protocol.Slots;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.peer.PeerNetwork;
 import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.TableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,11 +25,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +183,51 @@ class DiskSpaceTest {
     awaitResult(receiver.fetchRows(0));
 
     assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest()).startsWith("32000:");
+  }
+
+  /**
+   * Bugs 1190 and 2440, with the output of compactions. Table files have 1 MiB instead of 128, so
+   * that a round rewrites only its share of them. A fetch is repeated if it finds the disk full, as
+   * by a replica: replaced files keep their space while a scan reads them.
+   */
+  @Test
+  void snapshotRoundsAndTheirCompactionsNeverFillTheDisk() throws IOException {
+    AtomicLong diskBytes = new AtomicLong(1000 * MEBIBYTE);
+    receiver.diskSpace = () -> diskBytes.get() - measureReceiverFileBytes();
+    donor.logRetentionBytes = MEBIBYTE;
+    startNodes();
+    donor.saveKeys(0, 32_000, 1000);
+    awaitLogSize(MEBIBYTE);
+    awaitResult(receiver.fetchRows(0));
+    TableFiles.limitFileSize(
+        ((CachedRowStore) receiver.storage.getRowStore()).getDatabase(), MEBIBYTE);
+    waitUntil(() -> measureReceiverFileBytes() < 40 * MEBIBYTE);
+    donor.saveKeys(0, 32_000, 1000);
+    awaitLogSize(MEBIBYTE);
+    diskBytes.set(measureReceiverFileBytes() + 22 * MEBIBYTE);
+    AtomicReference<CompletableFuture<Long>> fetch = new AtomicReference<>(receiver.fetchRows(0));
+
+    waitUntil(
+        () -> {
+          assertThat(measureReceiverFileBytes()).isLessThan(diskBytes.get());
+          if (fetch.get().isCompletedExceptionally()) {
+            assertThat(fetch.get().exceptionNow()).hasMessageContaining("free space");
+            fetch.set(receiver.fetchRows(0));
+          }
+          return fetch.get().state() == Future.State.SUCCESS;
+        });
+
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest()).startsWith("32000:");
+  }
+
+  /** A file counts twice while an import has linked it into both directories. */
+  private long measureReceiverFileBytes() {
+    return Stream.of("rows", "import/catch-up")
+        .map(name -> receiver.dataDirectory.resolve(name).toFile().listFiles())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .mapToLong(File::length)
+        .sum();
   }
 
   /** Omits the output of a running compaction, which at this scale is the whole database. */

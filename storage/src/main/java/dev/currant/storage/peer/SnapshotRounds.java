@@ -60,6 +60,7 @@ final class SnapshotRounds {
         throw new DiskFullException();
       }
       uncompactedSlots.clear();
+      database.compactMetadata();
     }
     importFactory.get().importSnapshot(plan, remainingSlots, backlogListener);
     uncompactedSlots.clear();

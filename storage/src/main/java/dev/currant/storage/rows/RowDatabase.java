@@ -276,6 +276,19 @@ public final class RowDatabase implements AutoCloseable {
         RowCodec.encodePosition(RowCodec.getSlotPosition(slots.length())));
   }
 
+  /**
+   * Moves the metadata out of level 0, to which each import adds files. Their automatic compaction
+   * would include an imported file, and thus rewrite all rows between that one and the metadata.
+   */
+  public void compactMetadata() throws IOException {
+    runOperation(
+        () ->
+            compactions.compactRange(
+                RowCodec.encodePosition(RowCodec.END_POSITION),
+                RowCodec.encodePosition(RowCodec.END_POSITION + 1),
+                BottommostLevelCompaction.kSkip));
+  }
+
   /** Merges each level into the next, unless {@link #runWithoutCompactions} aborts that. */
   void compactLevels() throws IOException {
     runOperation(() -> compactions.compactRange(null, null, BottommostLevelCompaction.kSkip));
