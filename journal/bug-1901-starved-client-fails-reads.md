@@ -47,6 +47,7 @@ On virtual time, a link with room for half of the misses answered at most 11% of
 
 - Reads fail while the capacity is short. In earlier builds of this fix, some also failed for up to 4 s after a shortage of bandwidth.
 - The client needs about 0.2 s of races to find that the bottleneck is its own. On a link with 1.5 times the needed bytes, a short delay can thus still start a backlog of 3 s, with reads of half a second.
+  On four cores of a busy machine, each of five later runs of the script had such a backlog after the shortage, in which 600 to about 8,000 reads failed. Four runs ended with `FAULT`: one of two before the fix of bug 2480, and all three with it.
 - On virtual time, a thread with a tenth of its capacity for 1 s failed more reads than before in some cases, since callers were refused for a wait that then became shorter.
 - A request behind a reduced window gets `BUSY` after [half of its deadline](bug-2480-late-busy-behind-a-full-link.md). It might have been answered in the rest.
 - A node that becomes slow during a shared bottleneck keeps its reads for up to 10 s, unless it is silent for 250 ms.

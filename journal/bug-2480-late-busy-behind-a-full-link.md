@@ -13,8 +13,10 @@
 A link with room for half of the misses answers as many reads as before. In twelve runs with a near cache, none got `DEADLINE`.
 The wait counts from the start of the connection's backlog, as in 0.3.0, so a call that is older than that is refused later: at most 76 of 32,000 reads after up to 0.8 s with one copy, and 472 after up to 0.56 s with two.
 
+On real processes, the shortage of bug 1901's script failed 7,400, 11,800 and 16,700 reads, against 18,600 and 19,000 before. The runs' links differed, so that shows no gain. Both builds had [later backlogs](bug-1901-starved-client-fails-reads.md#cost-and-what-stays).
+
 **What failed.** The front of the queue alone left 2,400 late refusals, probably since the second backlog had only just begun.
 
-**Cost,** by reading: in a burst that a full link needs over half of the deadline for, the last reads get `BUSY`. Release 0.3.0 sent up to 1 MiB of requests at once, and answered them if the deadline sufficed.
+**Cost,** by reading: a backlog that delays reads for between half and three quarters of their deadline now fails some. So in a burst that a full link needs over half of the deadline for, the last reads get `BUSY`. Release 0.3.0 sent up to 1 MiB of requests at once, and answered them if the deadline sufficed.
 
 **Tests.** `StarvedClientTest.backlogRefusesReadsAfterHalfOfTheirDeadline` and `readThatWaitedInVainForALeaseDoesNotWaitThroughTheBacklogAgain`, which failed without the fix.
