@@ -209,6 +209,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [Updates and a small stream buffer](bug-2420-receipts-overflow-a-small-stream-buffer.md)
 - [A cut link gave updates `UNKNOWN`](bug-2422-cut-link-gives-updates-unknown.md), and [a one-way cut failed them](bug-2423-one-way-cut-fails-updates.md)
 - [`UNKNOWN` beside a healthy quorum](bug-1748-unknown-beside-a-healthy-quorum.md)
+- [A false loss after a common start](bug-2424-false-loss-after-a-common-start.md)
 - [A far voter made bursts get `BUSY`](bug-2421-far-voter-makes-bursts-busy.md)
 - [The tools after an erased shard](bug-2040-tools-after-an-erasure.md)
 - [A `FALLBACK` session went backwards](bug-2022-fallback-session-goes-backwards.md)

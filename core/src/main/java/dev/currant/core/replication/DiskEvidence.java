@@ -69,7 +69,11 @@ public final class DiskEvidence {
       return;
     }
     if (status == null || !status.voting()) {
-      createReport(getDiskClock()).writeTo(peer.writer);
+      // A voter that has recovered first can pass on a clock from within the outage in a fetch.
+      boolean mayHaveFetched =
+          local.config.isReadReplica() && peers.countReachableVoters(local.getNowNanos()) > 0;
+      createReport(mayHaveFetched ? followedClocks[peer.index] : getDiskClock())
+          .writeTo(peer.writer);
     } else if (local.config.isReadReplica()) {
       if (peer.getTrustedWatermark() == null) {
         // A fetch from another voter may have raised visibleThrough past the lost writes.

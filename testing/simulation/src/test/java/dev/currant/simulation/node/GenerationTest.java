@@ -281,6 +281,28 @@ class GenerationTest {
     assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
   }
 
+  /** Bug 2424. The read replica catches up from one voter while another still recovers. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 2", "10, 0", "10, 2", "20, 2"})
+  void firstBootAndPowerLossRecordNoLoss(int heartbeatMillis, int readReplicaRegionIndex) {
+    scenario = new Scenario(1, 3, 3);
+    scenario.heartbeatNanos = heartbeatMillis * SECOND / 1000;
+    scenario.setRoundTripsMillis(12, 70, 62);
+    scenario.addReadReplica(readReplicaRegionIndex);
+    shard = new ScriptedShard(scenario);
+    shard.runFor(3000);
+    Generation generation = shard.getReplica(0).getGeneration();
+    assertThat(generation.loss().sequence()).isZero();
+
+    for (int index = 0; index < 3; index++) {
+      shard.killNode(index, 2000);
+      shard.getNode(index).rebootMachine();
+    }
+    shard.runFor(8000);
+
+    assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
+  }
+
   /** Bug 2240. The last watermark of voter 2 lies between the others' stops and their starts. */
   @Test
   void rebootsBesideAPausedVoterKeepTheGeneration() {
