@@ -371,3 +371,12 @@ The documents now promise less in these cases:
 - An import can start over after all shards were erased, and a backfill can replace a restored row.
 - On a full link, the Java client's `BUSY` can take three quarters of a read's deadline.
 - With `@shard`, `DBSIZE` counts a shard's initial slots instead of its current ones.
+
+## Answers to that review
+
+| Finding | State |
+| --- | --- |
+| The raw clients sent no `DEL` | They draw `DEL` or `UNLINK`, and `RequestFaultTest` sends `DEL` again. |
+| `SlotMoveTest` exempted the far region's batches | The exemption is gone: [the simulation's injected batch faults](bug-1806-slow-batch-in-a-handoff.md) caused the delay. |
+| `OpenSeedTest` | Deleted. Its last two seeds were bugs [2420](bug-2420-receipts-overflow-a-small-stream-buffer.md) and [2421](bug-2421-far-voter-makes-bursts-busy.md), which have scripted tests. |
+| Exemptions in the seeds' checks | Two name a bug, 10 and 970, and both are open. |
