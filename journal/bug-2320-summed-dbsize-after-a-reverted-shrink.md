@@ -8,4 +8,4 @@
 
 **Fix.** A shard counts keys only while it has a slot that has never moved, which proves that it always had one. Otherwise shard 0 counts for it.
 
-**Test.** `ReshardTopologyTest.shardThatWasWithoutSlotsCountsNoKeys`, which failed without the fix.
+**Test.** `ReshardTopologyTest.shardThatWasWithoutSlotsCountsNoKeys`, which failed without the fix. The tester's script now sums 1,000 keys.

@@ -12,4 +12,4 @@
 
 **Cost.** One more command than in 0.3.0.
 
-**Test.** `ExcludedSurvivorTest.voterThatWaitsForTheCommonVoterCanBeForced`, which failed without the fix.
+**Test.** `ExcludedSurvivorTest.voterThatWaitsForTheCommonVoterCanBeForced`, which failed without the fix. The tester's script passes.

@@ -10,6 +10,6 @@
 
 **What stays.** The rule is skipped if a's own record excludes b, since that may be the later of [two separate recoveries](bug-585-forced-recovery-reuses-a-sequence.md), and a may have acknowledged writes since. So the bug remains if the recovery before, whose record c passes on, had excluded b.
 
-**Cost,** by reasoning. An empty voter that hears the excluded one first starts its rebuild once more.
+**Cost.** An empty voter that hears the excluded one first starts its rebuild once more. In the tester's script, the two concurrent rebuilds began a new generation, which expired the changes cursors.
 
-**Test.** `ExcludedSurvivorTest.emptyVoterKeepsNoRowsOfAnExcludedDonor`. All three cases failed without the fix. The remainder is an expected failure there.
+**Test.** `ExcludedSurvivorTest.emptyVoterKeepsNoRowsOfAnExcludedDonor`. All three cases failed without the fix. The remainder is an expected failure there. The tester's script passes, and so do 200 seeds of `OperatorScheduleTest`.

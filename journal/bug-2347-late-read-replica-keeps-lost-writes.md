@@ -10,4 +10,4 @@
 
 **What stays.** A third voter that kept running, cut off or paused, has such watermarks, so a late read replica proves nothing. That is in the known issue of bug 722.
 
-**Test.** `GenerationTest.lateReadReplicaProvesALossBesideACompleteDisk`. Its case with a loss failed without the fix.
+**Test.** `GenerationTest.lateReadReplicaProvesALossBesideACompleteDisk`. Its case with a loss failed without the fix. The tester's script passes.
