@@ -36,7 +36,7 @@ public final class LostJobCheck {
     if (lossesByCopy.stream().noneMatch(ignoredLosses::containsAll)
         && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
-          "every shard that records interrupted runs was erased or recovered by force, so this input may have had one; no row was sent. For this input alone, pass %s. If no input that was interrupted before that loss is left to run, pass --ignore-lost-jobs once"
+          "an erasure or a forced recovery may have removed the record of an interrupted run of this input; no row was sent. For this input alone, pass %s. If no input that was interrupted before that loss is left to run, pass --ignore-lost-jobs once"
               .formatted(ImportJob.RESTART_REMEDY));
     }
   }
@@ -51,7 +51,8 @@ public final class LostJobCheck {
 
   /**
    * Returns the generations that a loss began, for each slot with a copy of the records. Below
-   * feature level 3, it returns them for each shard.
+   * feature level 3, it returns only those of the first shard, from which a later one may have got
+   * its copies.
    */
   private List<List<String>> fetchLossesByCopy() throws IOException, InterruptedException {
     LossHistory history = cluster.fetchLossHistory();
@@ -59,6 +60,7 @@ public final class LostJobCheck {
       return JobStore.INDEX_SLOTS.stream().map(history::listGenerations).toList();
     }
     return cluster.fetchShardGenerations().stream()
+        .limit(1)
         .map(
             generation ->
                 GenerationCheck.includesLoss(List.of(generation))

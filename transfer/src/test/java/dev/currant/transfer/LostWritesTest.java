@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.currant.client.CurrantClient;
 import dev.currant.transfer.MockNode.Outcome;
 import dev.currant.transfer.format.BackupWriter;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -190,6 +193,43 @@ class LostWritesTest extends ImportFixture {
       check.ignoreLosses();
       check.checkJob(openJob());
     }
+  }
+
+  /** Bug 2370. Shard 1 was added after the erasure of shard 0, below feature level 3. */
+  @Test
+  void rerunStopsAlthoughAnAddedShardHasNoLoss() throws Exception {
+    node.scansRows = true;
+    node.setValue("a", "later");
+    CurrantClient grownClient =
+        (CurrantClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CurrantClient.class},
+                (_, method, arguments) -> {
+                  try {
+                    return method.getName().equals("fetchShardGenerations")
+                        ? List.of(ERASED_GENERATION, "3-0-0")
+                        : method.invoke(client, arguments);
+                  } catch (InvocationTargetException exception) {
+                    throw exception.getCause();
+                  }
+                });
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> new LostJobCheck(grownClient, runtime, "default").checkJob(openJob()))
+        .withMessageContaining("--ignore-lost-jobs");
+  }
+
+  /** An expected failure of bug 2370: the rerun should stop after the finalization too. */
+  @Test
+  void knownIssueSlotsThatMovedBeforeFinalizationHideALostRecord() throws Exception {
+    node.scansRows = true;
+    interruptAtLastRow("a1", "b1");
+    node.jobRows.clear();
+    setLosses(List.of("0:" + ERASED_GENERATION), List.of());
+
+    assertThatNoException()
+        .isThrownBy(() -> new LostJobCheck(client, runtime, "default").checkJob(openJob()));
   }
 
   @Test
