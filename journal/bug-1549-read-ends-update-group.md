@@ -45,6 +45,7 @@ In virtual time, 1,000 pairs of `SET` and `GET` a second from the far region get
 
 Commit d606e4e6 had let a plain write lead a group of updates instead. It was undone, since 4 of 200 seeds failed `WRITTEN_VALUES`: that check needed a committed row for each plain `SET`.
 `ReplacedAccesses` now exempts the writes that a stored one can have replaced, and the reads that agree with them. A plain delete in such a position is not checked, since a tombstone does not tell its command.
+Its first version landed with false alarms in 14 of 200 seeds, for the count of a replaced delete, because only the end of that run's output was read. Commit 9d823c61 corrected the check. A model tester found no fault in 480,000 checked replies of real processes.
 
 ## What stays
 These still take one round for each write, and the connection's backlog is bounded only by its window:

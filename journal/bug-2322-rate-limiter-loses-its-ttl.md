@@ -18,4 +18,5 @@ The dead voter is not needed: in virtual time, three healthy voters that are 70 
 ## What stays
 
 If an update takes about half a second, the wait and the repetition do not fit into the default deadline of 1 s. The command is then not deferred, since it would always fail. `RateLimiterTest` has that as an expected failure, at 110 ms.
+Before the fix, the tester also lost 19 to 26 of about 95 TTLs in a reading region, whose longer hold the window does not count. That was not run again. A busy key has [bug 2360](bug-2360-busy-rate-limiter-loses-its-ttl.md).
 `EXPIRE key seconds NX` after the `INCR` avoids the bug at any latency.
