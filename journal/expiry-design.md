@@ -125,6 +125,6 @@ Not measured: a million keys under a shard's peak reads with cores for each node
 2. **Tombstones** still take a round each, at about 10,000 a second. That delays only the end of a feed's pass, and the space. After a step back, a covered row gets its tombstone only when the Unix time reaches its deadline again, so the feed shows that expiry late.
 3. **A key that expires during a handoff** still waits for it ([bug 970](bug-970-overdue-row-waits-for-a-handoff.md)). A closed slot takes no update, so the proposal could carry a later bound.
 4. **A voter that hears no majority** stops after 0.5 s. If most wall clocks step back within that time, its bound is up to that much too high.
-5. **The deadline clock of a read replica** was 46 ms late in one altered seed, a second after its start, with two voters 56 ms apart and a leading shard. It returned a value 42 ms after the deadline. The row was not covered, so the first design applied. This belongs to [bug 1384](bug-1384-open-seeds.md), was not traced further, and has no test.
+5. **The deadline clock of a read replica** was 46 ms late in one altered seed, a second after its start, with two voters 56 ms apart and a leading shard. It returned a value 42 ms after the deadline. The row was not covered, so the first design applied. This belongs to [bug 1384](bug-1384-open-seeds.md), and was not traced. After the fix of [bug 2404](bug-2404-slightly-wrong-clock-moves-expiry.md), 20 scripted variants with such clocks and a restarted read replica returned no value more than 1 ms late.
 
 **Tests.** `ExpiryPromiseTest`, `HandoffExpiryTest`, `StampZonesTest`, and five planted bugs, which they catch.
