@@ -42,6 +42,7 @@ class RegionSuspendTest {
     scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
     scenario.hidesSuspends = stopsEveryClock;
     scenario.clientsSendClock = false;
+    scenario.exemptsUndetectedStops = false;
     // On a stopped clock, the last watermarks stay valid for about this long after the resume.
     scenario.holdMarginNanos = 100 * MILLISECOND;
     scenario.keyCount = 20;

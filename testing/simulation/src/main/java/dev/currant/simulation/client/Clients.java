@@ -261,7 +261,7 @@ public final class Clients {
   /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */
   private boolean hasJustResumed(Call call) {
     Node node = shard.getCluster().getShard(call.shardIndex).getNode(call.nodeIndex);
-    return node.precedesStopDetection(call.sentNanos);
+    return shard.getScenario().exemptsUndetectedStops && node.precedesStopDetection(call.sentNanos);
   }
 
   /**

@@ -150,6 +150,9 @@ public final class Scenario {
 
   public boolean clientsSendClock = true;
 
+  /** Whether a read without {@code CLOCK} may be stale until its node can detect a clock stop. */
+  public boolean exemptsUndetectedStops = true;
+
   /** The rate of each region's client with a near cache; 0 for no such clients. */
   public double cachedCallsPerSecond;
 
