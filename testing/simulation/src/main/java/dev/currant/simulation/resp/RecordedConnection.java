@@ -1,5 +1,7 @@
 package dev.currant.simulation.resp;
 
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.resp.KeyAccess.Outcome;
 import dev.currant.simulation.runtime.MachineClock;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends commands on one connection, and records what each reply says about each key. */
 final class RecordedConnection {
+  /** A node needs 20 ms between a command and the close, and the command must reach it. */
+  private static final long MIN_DETECTED_TIMEOUT_NANOS = 22 * MILLISECOND;
+
   final ServerMachine node;
   final long openedNanos;
   boolean readOnly;
@@ -138,6 +143,9 @@ final class RecordedConnection {
         !history.cluster.getScenario().replicas.moves.isEmpty()
             || history.cluster.getScenario().replicas.isReadReplica(node.getNodeIndex())
             || node.getShardIndex() != history.cluster.getReplicas().getOwner(keyIndex).getIndex();
+    // Bug 6: if the handshake used up the timeout, the close looks like a half-close to the node.
+    write.mayOutliveClose |=
+        write.receivedNanos - connection.getHandshakeEndNanos() < MIN_DETECTED_TIMEOUT_NANOS;
     write.mayOutliveClose |=
         history.faultExposure.mayDelayClose(
             node, mayBeForwarded, write.sentNanos, write.receivedNanos);

@@ -31,6 +31,10 @@ public final class RespConnection {
     socket.setListener(this::handleEvent);
   }
 
+  long getHandshakeEndNanos() {
+    return socket.getHandshakeEndNanos();
+  }
+
   /** {@code callback} runs once, with {@link RespValue#CLOSED} if the connection ends first. */
   public void addCommand(List<String> arguments, boolean tagged, Consumer<RespValue> callback) {
     unflushedText.append('*').append(arguments.size() + (tagged ? 2 : 0)).append("\r\n");

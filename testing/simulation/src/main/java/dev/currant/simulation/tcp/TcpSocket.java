@@ -45,6 +45,7 @@ public final class TcpSocket {
   private int usedWindowBytes;
   private long readByteCount;
   private boolean connected;
+  private long handshakeEndNanos;
   private boolean finReceived;
   private boolean finSent;
   private boolean reset;
@@ -78,6 +79,11 @@ public final class TcpSocket {
    */
   public void setListener(Runnable newListener) {
     listener = newListener;
+  }
+
+  /** Returns when the handshake of a client's socket completed, or 0. */
+  public long getHandshakeEndNanos() {
+    return handshakeEndNanos;
   }
 
   /** Returns whether the handshake has completed. A later failure does not change that. */
@@ -284,7 +290,10 @@ public final class TcpSocket {
     lastAcknowledgementNanos = context.getNowNanos();
     switch (segment.kind) {
       case SYN -> acceptConnection();
-      case SYN_ACK -> connected = true;
+      case SYN_ACK -> {
+        connected = true;
+        handshakeEndNanos = context.getNowNanos();
+      }
       case DATA -> {
         lastDataNanos = context.getNowNanos();
         unreadData.add(segment.bytes);
