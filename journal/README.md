@@ -203,6 +203,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [A forged token delays no write](bug-1741-forged-token-delays-writes.md)
 - [Three limits that follow from the design](bug-1743-token-from-just-before-a-cut.md)
 - [An empty voter copied an excluded one](bug-2346-empty-voter-copies-excluded-voter.md)
+- [A rebuilding donor passed on the record](bug-2371-rebuilding-donor-passes-on-the-record.md)
 - [A second forced recovery was refused](bug-2343-second-forced-recovery-is-refused.md)
 - [`IFVERSION` applied at another version](bug-2402-ifversion-accepts-an-earlier-version.md)
 - [A read between two updates ignored `FALLBACK`](bug-2403-grouped-read-ignores-fallback.md)

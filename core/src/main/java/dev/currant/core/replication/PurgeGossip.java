@@ -120,8 +120,9 @@ public final class PurgeGossip {
   }
 
   /**
-   * An excluded voter may hold the last copy of the entries that a record kept. It ignores the
-   * record until a voter that has those entries sends it, or it has heard that none has them.
+   * An excluded voter, or a copy of one, may hold the last copy of the entries that a record kept.
+   * It ignores the record until a voter that has those entries sends it, or it has heard that none
+   * has them.
    *
    * @return whether the packet must be dropped
    */
@@ -130,7 +131,8 @@ public final class PurgeGossip {
       return false;
     }
     LossRecord loss = header.purgeState.loss();
-    boolean isDeferred = header.lacksKeptEntries && isExcludedBy(loss);
+    boolean isDeferred =
+        header.lacksKeptEntries && (isExcludedBy(loss) || mayHaveCopiedExcludedVoter(peer, loss));
     hasDeferredRecord |= isDeferred;
     if (!hasDeferredRecord) {
       return false;
@@ -144,7 +146,7 @@ public final class PurgeGossip {
     if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOGGER.warn(
-          "A forced recovery excluded this voter, but replica {} lacks the rows that it kept; waiting for the other voters. If one is gone, replace it with --force",
+          "A forced recovery gave up writes that this voter may hold, but replica {} lacks the rows that it kept; waiting for the other voters. If one is gone, replace it with --force",
           peer.index);
     }
     return true;
@@ -193,12 +195,18 @@ public final class PurgeGossip {
     return true;
   }
 
-  /** Another excluded voter may be deferring the same record. */
+  /**
+   * Another excluded voter may be deferring the same record. So may another asked one, for which
+   * only an excluded voter waits.
+   */
   private boolean haveAllVotersReported(LossRecord loss, long nowNanos) {
     long oldestNanos = nowNanos - MAX_REPORT_AGE_NANOS - 2 * local.config.heartbeatNanos();
+    boolean isExcluded = loss.excludesVoter(local.config.replicaIndex());
     for (Peer peer : peers) {
       if (reportNanos[peer.index] < oldestNanos
-          || !(loss.excludesVoter(peer.index) || loss.equals(reportedLosses[peer.index]))) {
+          || (isExcluded
+              && !loss.excludesVoter(peer.index)
+              && !loss.equals(reportedLosses[peer.index]))) {
         return false;
       }
     }

@@ -366,6 +366,36 @@ class ExcludedSurvivorTest {
     assertThat(shard.getNode(1).getDiscardCount()).isZero();
   }
 
+  /** Bug 2371. Voter 0 first hears the record from its donor, whose rebuild has begun. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyVoterKeepsRowsOfARebuildingDonorOnlyAsTheLastCopy(boolean losesVoterOne) {
+    startShard(3);
+    disconnectNode(readReplicaIndex);
+    loseWriteOfVoterTwo();
+    disconnectNode(1);
+    eraseDisk(0);
+    reconnectNode(2);
+    shard.runFor(3000);
+    shard.getLink(0, 1).cutCount++;
+    shard.getLink(1, 0).cutCount++;
+    shard.pauseReplicaThread(0, 1000);
+    reconnectNode(1);
+    shard.runUntil(() -> shard.getNode(2).getDiscardCount() == 1);
+    disconnectNode(1);
+    shard.runFor(4000);
+
+    if (losesVoterOne) {
+      eraseDisk(1);
+    }
+    shard.getLink(0, 1).cutCount--;
+    shard.getLink(1, 0).cutCount--;
+    IntStream.of(1, readReplicaIndex).forEach(this::reconnectNode);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).hasSize(losesVoterOne ? 4 : 0);
+  }
+
   /** An expected failure: see journal/bug-2346-empty-voter-copies-excluded-voter.md. */
   @Test
   void knownIssueEmptyVoterKeepsRowsOfAnExcludedDonorThatHasAnEarlierRecord() {
