@@ -10,9 +10,15 @@
 
 **The first fix** let `IFVERSION` hold for every version since the last change of the value. That broke a promise ([bug 2402](bug-2402-ifversion-accepts-an-earlier-version.md)), and left missing keys starved.
 
-**Fix.** If an `IFVERSION` meets a recent rewrite of the value that its client has read, the sequencer defers the key's updates that change nothing, for 150 ms plus four round trips (`RewritePauses`). The rewrites in flight end, and the client's next attempt finds a stable version.
+**Fix.** If an `IFVERSION` meets a recent rewrite of the value that its client has read, the sequencer defers the key's updates that change nothing, for 150 ms plus four round trips (`RewritePauses`). The rewrites in flight end, and a later attempt of the client finds a stable version.
 An equal time without a pause follows, so a client that repeats an old version starves nobody. An update is not deferred for over half of its time, nor near its key's deadline.
 
 **Cost.** In that pause, the polls of the key take up to 0.43 s longer at a round trip of 70 ms, and so do the replies behind them on a shared connection. The compare-and-set needs a few attempts: in virtual time, it succeeded after 0.17 to 0.74 s in seven of the test's cases, and within 1 s in all.
 
 **Tests.** `UnchangedUpdateOrderTest.compareAndSetSucceedsBesidePollsWhileAVoterIsDown`, whose eight cases all fail without the pause.
+
+## What stays
+
+A model that tested this fix on real processes found its limit (bug 2380). With 10 to 40% steal time, a poll took 400 to 700 ms, and a compare-and-set needed up to 17 attempts at round trips of 12 to 70 ms, and up to 21 at 100 to 140 ms. One had no success in 14 s. Release 0.3.0 and the first fix always needed one. A quiet host was not measured.
+
+By reading, the rewrites in flight then outlast the pause, which depends only on the round trips. A pause that starts at their end was not tried. `knownIssueSlowRewritesOutlastThePauseForACompareAndSet` is the expected failure. In virtual time at a round trip of 70 ms, a flush of 20 ms at one voter already suffices to fail every attempt for a second.

@@ -2,6 +2,7 @@ package dev.currant.simulation.node;
 
 import static dev.currant.simulation.node.ScriptedCounter.SEQUENCER_INDEX;
 import static dev.currant.simulation.node.ScriptedCounter.formatValue;
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,9 +149,24 @@ class UnchangedUpdateOrderTest {
   })
   void compareAndSetSucceedsBesidePollsWhileAVoterIsDown(
       int deadIndex, int clientIndex, boolean isMissing) {
+    assertThat(tryCompareAndSetBesidePolls(deadIndex, clientIndex, isMissing, /* flushMillis= */ 0))
+        .isTrue();
+  }
+
+  /** An expected failure: see journal/bug-1661-rewrites-starve-compare-and-set.md. */
+  @Test
+  void knownIssueSlowRewritesOutlastThePauseForACompareAndSet() {
+    assertThat(tryCompareAndSetBesidePolls(1, 2, /* isMissing= */ false, /* flushMillis= */ 60))
+        .isFalse();
+  }
+
+  /** Returns whether an attempt succeeded that began within one second. */
+  private boolean tryCompareAndSetBesidePolls(
+      int deadIndex, int clientIndex, boolean isMissing, long flushMillis) {
     shard.writeKey(0, isMissing ? null : formatValue(0));
     shard.killNode(deadIndex, /* downMillis= */ 60_000);
     shard.runFor(1000);
+    shard.getNode(clientIndex).getDiskConditions().throttleNanos = flushMillis * MILLISECOND;
     List<CompletableFuture<?>> polls = new ArrayList<>();
     Runnable poll =
         () -> {
@@ -166,7 +182,9 @@ class UnchangedUpdateOrderTest {
 
     CompletableFuture<List<UpdateReply>> update;
     do {
-      assertThat(polls).as("polls until one second after the first read").hasSizeLessThan(400);
+      if (polls.size() >= 400) {
+        return false;
+      }
       update =
           counter
               .startPlainRead(clientIndex)
@@ -182,6 +200,7 @@ class UnchangedUpdateOrderTest {
     } while (!update.join().getFirst().isApplied());
 
     polls.forEach(shard::awaitSuccess);
+    return true;
   }
 
   @ParameterizedTest
