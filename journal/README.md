@@ -192,6 +192,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - The tools [hid a row behind a repeated event](bug-2340-repeated-sequence-hides-row.md), [took an old cluster for an erased one](bug-2341-earlier-cluster-counts-as-erased.md), [kept an earlier restore](bug-2342-second-restore-skips-rows.md), [deleted a truncated key](bug-2344-delete-takes-truncated-key.md) and [imported a nested object](bug-2345-nested-object-becomes-row.md)
 - [A cancelled handshake](bug-1742-cancelled-handshake.md), and [a paused node in a reshard](bug-1801-paused-node-slows-a-reshard.md)
 - [A scan omitted a renewed key](bug-2301-scan-omits-renewed-key.md)
+- Open: [one lost disk beside a reboot stops imports](bug-2372-one-lost-disk-stops-imports.md)
 - [An added shard hid the loss of an import's record](bug-2370-added-shard-hides-lost-job.md)
 - [A snapshot's rounds stalled on a short disk](bug-2440-snapshot-rounds-stall.md)
 - [An import stopped at a finalization](bug-1805-import-fails-at-finalization.md)

@@ -11,6 +11,6 @@ Once level 0 had 16 files, their automatic compaction covered all rows from that
 
 **Fix.** Each round also compacts the metadata, so level 0 stays short.
 
-**Test.** `DiskSpaceTest.snapshotRoundsAndTheirCompactionsNeverFillTheDisk` failed in those 8 runs. It passed 15 of 15 with the fix, and at least 6 MiB stayed free.
+**Test.** `DiskSpaceTest.snapshotRoundsAndTheirCompactionsNeverFillTheDisk` failed in those 8 runs. It passed 31 of 31 with the fix. In the 15 runs that logged it, at least 6 MiB stayed free.
 
 **Cost,** by reasoning. Each round also rewrites the table files that the flushed metadata and index entries overlap. A snapshot that fits is unaffected.

@@ -97,6 +97,7 @@ class LostWritesTest {
     writeValue("a0", "later");
 
     assertThat(readChanges(cursor)).asString().contains("the cursor has expired");
+    assertThat(sendBackfill("CSET a dump")).as("bug 2372").contains("IGNORELOSSES");
   }
 
   /** Bug 724. The erased shard's clock was ahead of the wall clocks by {@code leadSeconds}. */
@@ -119,16 +120,8 @@ class LostWritesTest {
     moveSlots(new SlotMove(2, 0, 1, slots));
     ReplicaInstance instance = cluster.getNode("b1").getSupervisor().getInstance();
     instance.repairRows(List.of(), instance.getClock() + TimeUnit.HOURS.toNanos(2), 0, () -> {});
-    Object[] reply = new Object[1];
 
-    waitUntil(
-        "a page or the expiry",
-        () -> {
-          reply[0] = readChanges(cursor);
-          return !reply[0].toString().startsWith("-UNAVAILABLE");
-        });
-
-    assertThat(reply[0]).isInstanceOf(List.class);
+    assertThat(readChanges(cursor)).isInstanceOf(List.class);
   }
 
   /** Returns a cursor whose next range is that of the erased shard. */
@@ -279,10 +272,18 @@ class LostWritesTest {
     waitUntil("the move ends", () -> move.equals(access.findCompletedMove()));
   }
 
+  /** Returns the first reply but {@code UNAVAILABLE}, which b0 gives until it serves again. */
   private Object readChanges(String cursor) throws Exception {
+    Object[] reply = new Object[1];
     try (TestClient client = cluster.connectTo("b0")) {
-      return client.runCommand("CHANGES", cursor, "DEADLINE", "20000");
+      waitUntil(
+          "b0 answers CHANGES",
+          () -> {
+            reply[0] = client.runCommand("CHANGES", cursor, "DEADLINE", "20000");
+            return !reply[0].toString().startsWith("-UNAVAILABLE");
+          });
     }
+    return reply[0];
   }
 
   @Test

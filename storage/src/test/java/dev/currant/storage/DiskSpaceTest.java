@@ -192,8 +192,10 @@ class DiskSpaceTest {
    */
   @Test
   void snapshotRoundsAndTheirCompactionsNeverFillTheDisk() throws IOException {
-    AtomicLong diskBytes = new AtomicLong(1000 * MEBIBYTE);
-    receiver.diskSpace = () -> diskBytes.get() - measureReceiverFileBytes();
+    AtomicLong diskBytes = new AtomicLong();
+    // The free space must not drop at once, or the compactions' reserve would exceed it.
+    receiver.diskSpace =
+        () -> diskBytes.get() == 0 ? 22 * MEBIBYTE : diskBytes.get() - measureReceiverFileBytes();
     donor.logRetentionBytes = MEBIBYTE;
     startNodes();
     donor.saveKeys(0, 32_000, 1000);
