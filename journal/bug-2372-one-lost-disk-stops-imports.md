@@ -6,6 +6,6 @@
 
 **Cause.** The rebooted disk may be old, so the recovery records a possible loss, [as for changes cursors](narrowed-promises.md#changes-cursors). Both refusals take any such record for a loss.
 
-**Why it stays.** If that disk is old, the shard has lost writes and job records, and the nodes see the same in both cases. Refusing only after an erasure would let an import or a backfill replace writes silently then. The guides now name this cause.
+**Why it stays.** If that disk is old, the shard has lost writes and job records, and the nodes see the same in both cases. Refusing only after an erasure would let an import or a backfill replace writes silently then. The guides and the messages now name this cause.
 
 **Test.** `LostWritesTest.knownIssueChangesCursorExpiresAtARecoveryThatLosesNoWrite` in the server shows the refused backfill, after a forced recovery that loses nothing.

@@ -29,7 +29,7 @@ public final class ErrorDetails {
 
   /** Follows {@code ERR} in the reply to a write with {@code BACKFILL}. */
   public static final String BACKFILL_AFTER_LOSS =
-      "BACKFILL could undo writes, deletes and restored rows, because the key's shard was erased or recovered by force; take a new dump, and add IGNORELOSSES";
+      "BACKFILL could undo writes, deletes and restored rows, because the key's shard was erased or recovered by force, or lost a disk while another voter rebooted; take a new dump, and add IGNORELOSSES";
 
   /** Follows {@code ERR} in the reply to a write with {@code BACKFILL}. Only that row fails. */
   public static final String BACKFILL_AFTER_UPDATE =

@@ -57,7 +57,7 @@ public final class BackfillCheck implements RowReader, Closeable {
     if (policy != PurgedKeyPolicy.WRITE
         && GenerationCheck.fetchInitialCheck(new ClusterReader(client)).hasEarlierLoss()) {
       throw new IllegalStateException(
-          "a shard was erased or recovered by force, so a backfill would undo that shard's earlier writes and deletes, even restored ones; no row was sent. Take a new dump, and pass --purged-keys=write");
+          "a shard was erased or recovered by force, or lost a disk while another voter rebooted, so a backfill could undo that shard's earlier writes and deletes, even restored ones; no row was sent. Take a new dump, and pass --purged-keys=write");
     }
   }
 

@@ -36,7 +36,7 @@ public final class LostJobCheck {
     if (lossesByCopy.stream().noneMatch(ignoredLosses::containsAll)
         && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
-          "an erasure or a forced recovery may have removed the record of an interrupted run of this input; no row was sent. For this input alone, pass %s. If no input that was interrupted before that loss is left to run, pass --ignore-lost-jobs once"
+          "an erasure, a forced recovery, or the loss of a disk while another voter rebooted may have removed the record of an interrupted run of this input; no row was sent. For this input alone, pass %s. If no input that was interrupted before that loss is left to run, pass --ignore-lost-jobs once"
               .formatted(ImportJob.RESTART_REMEDY));
     }
   }
