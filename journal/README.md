@@ -170,6 +170,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 - [Concurrent `DEL`s both return 1](bug-1723-concurrent-deletes-both-count.md)
 - [A rate limiter loses its TTL without a near voter](bug-2322-rate-limiter-loses-its-ttl.md)
 - [The testers' scripts for updates, hashes and expiry](update-overload-scripts.md)
+- [Merged reads bypass the value window](bug-2362-merged-reads-bypass-the-value-window.md)
 - [A busy rate limiter loses its TTL](bug-2360-busy-rate-limiter-loses-its-ttl.md)
 - [A grouped `PTTL` reports no deadline](bug-2300-grouped-pttl-reports-no-deadline.md)
 - [redis-py forgets a restarted voter](bug-2321-redis-py-forgets-a-restarted-voter.md)

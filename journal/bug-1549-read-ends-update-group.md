@@ -38,7 +38,8 @@ A connection's consecutive waiting `SET`s were already merged into the last. `Wr
 That is linearizable. All of them have arrived before the last write starts, and none replies before it is acknowledged, so they can take effect in order directly before it. It needs neither the sequencer nor a feature level.
 
 - If the write is refused, all are, and the reads run as usual. If it gets `UNKNOWN`, the reads get `UNAVAILABLE`. That is the cost, and the reason why fewer than four writes form no run.
-- A run ends before a read that follows an absolute deadline, and after 1 MiB of returned values.
+- A run ends before a read that follows an absolute deadline.
+- A value above 1 KiB waits for the connection's value window ([bug 2362](bug-2362-merged-reads-bypass-the-value-window.md)).
 - `PipelineWindow` does not count the wait for the previous run.
 
 In virtual time, 1,000 pairs of `SET` and `GET` a second from the far region get every reply within 1 s, also through a forwarding node.
@@ -51,6 +52,8 @@ Its first version landed with false alarms in 14 of 200 seeds, for the count of 
 These still take one round for each write, and the connection's backlog is bounded only by its window:
 
 - `CSET`, `CDEL` and `CGET` between plain writes. Their replies have a version, which only a stored row has. Their `DEADLINE` bounds the wait.
+- Reads after a `SET` with `EXAT` or `PXAT`, which a model tester showed with replies after 13 to 18 s (bug 2361). Only the shard's time tells whether that deadline has passed, and a forwarding node with a wrong wall clock would return an expired value.
+- Values so large that the connection's window has fewer than four writes. At 400 kB and 12 a second, the tester waited for 5 s, before the fix of 2362.
 - Updates that alternate with `DEL`, or with reads of a whole row above 64 KiB.
 
 No default bound was added for them, by reasoning. A node cannot tell such a backlog from a long pipeline, which 0.3.0 promises to complete: in both, the window is full and the socket has more. Refusing the new writes would not make the errors prompt either, since they wait behind the earlier replies.

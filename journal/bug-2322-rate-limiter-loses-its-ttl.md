@@ -1,4 +1,4 @@
-# Bug 2322: a rate limiter loses its TTL without a near voter (fixed for round trips of 70 ms)
+# Bug 2322: a rate limiter loses its TTL without a near voter (fixed in part)
 
 **Found by** a model that tested stock clients. It is a gap in the fix of [bug 903](bug-903-renewal-before-deadline-loses-key.md).
 
@@ -18,5 +18,5 @@ The dead voter is not needed: in virtual time, three healthy voters that are 70 
 ## What stays
 
 If an update takes about half a second, the wait and the repetition do not fit into the default deadline of 1 s. The command is then not deferred, since it would always fail. `RateLimiterTest` has that as an expected failure, at 110 ms.
-Before the fix, the tester also lost 19 to 26 of about 95 TTLs in a reading region, whose longer hold the window does not count. That was not run again. A busy key has [bug 2360](bug-2360-busy-rate-limiter-loses-its-ttl.md).
+Before the fix, the tester also lost 19 to 26 of about 95 TTLs in a reading region, whose longer hold the window does not count. With the fix, another tester lost 9 of 124 there, and 2 of 80 with the central voter down, on a busy machine. The docs therefore no longer promise that limiter; those of 0.3.0 did not mention it. A busy key has [bug 2360](bug-2360-busy-rate-limiter-loses-its-ttl.md).
 `EXPIRE key seconds NX` after the `INCR` avoids the bug at any latency.

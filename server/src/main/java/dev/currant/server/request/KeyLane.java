@@ -1,7 +1,6 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.update.Update;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,9 +80,7 @@ final class KeyLane {
     operation.lane = this;
     operation.sequence = ++lastSequence;
     waiting.add(operation);
-    if (runningUpdate != null
-        && operation.updates != null
-        && operation.updates.stream().anyMatch(Update::renewsKey)) {
+    if (runningUpdate != null && operation.renewsKey()) {
       runningUpdate.delaysRenewal = true;
     }
     if (operation.group != null && operation.sequence == 1) {

@@ -159,6 +159,11 @@ final class Operation {
     return group == null ? request.wasAbandoned() : group.wasAbandoned();
   }
 
+  /** Returns whether this operation can change the deadline of a key that exists. */
+  boolean renewsKey() {
+    return updates == null ? value != null : updates.stream().anyMatch(Update::renewsKey);
+  }
+
   /** Returns false also while the {@link #precondition} has no outcome. */
   boolean hasFailedPrecondition() {
     return precondition != null && precondition.outcome != null && precondition.outcome.isFailure();

@@ -18,9 +18,6 @@ final class WriteRun {
   /** The reads of a run share the failure of its write, so a short queue forms none. */
   private static final int MIN_WRITE_COUNT = 4;
 
-  /** All replies of a run are ready at once, and do not wait for the connection's value window. */
-  private static final long MAX_READ_BYTES = 1 << 20;
-
   /** In command order. The first and the last are writes. */
   private final List<Operation> members;
 
@@ -55,15 +52,11 @@ final class WriteRun {
   private static List<Operation> removeCandidates(Queue<Operation> waiting) {
     Operation previousWrite = waiting.remove();
     List<Operation> candidates = new ArrayList<>(List.of(previousWrite));
-    long readBytes = 0;
     while (!waiting.isEmpty()) {
       Operation next = waiting.element();
-      if (!next.write && next.request.needsValues() && previousWrite.value != null) {
-        readBytes += previousWrite.value.length;
-      }
       if (acceptsWrite(next)) {
         previousWrite = next;
-      } else if (!acceptsRead(next, previousWrite) || readBytes > MAX_READ_BYTES) {
+      } else if (!acceptsRead(next, previousWrite)) {
         break;
       }
       candidates.add(waiting.remove());
@@ -108,7 +101,7 @@ final class WriteRun {
         member.request.beginWait(member, WaitReason.EARLIER_REPLY);
         member.finishWrites(outcome);
       } else if (outcome.errorCode == null) {
-        finishRead(member, Outcome.createReadOfWrite(previousWrite, member.request.needsValues()));
+        answerRead(member, previousWrite);
       } else if (outcome.errorCode.mayHaveReachedRow()) {
         // A later read could see the write that follows this one.
         finishRead(
@@ -124,6 +117,21 @@ final class WriteRun {
       }
     }
     return unfinished;
+  }
+
+  /** A large value waits for the connection's value window, as that of any other read does. */
+  private static void answerRead(Operation read, Operation write) {
+    boolean omitsValue =
+        write.value != null && write.value.length > read.request.settings.options.maxValueBytes;
+    if (omitsValue && read.request.needsValues()) {
+      Outcome outcome = Outcome.createReadOfWrite(write, /* withValue= */ true);
+      read.valueFetcher =
+          () -> {
+            read.valueFetcher = null;
+            read.completeOperation(outcome);
+          };
+    }
+    finishRead(read, Outcome.createReadOfWrite(write, !omitsValue));
   }
 
   private static void finishRead(Operation read, Outcome outcome) {

@@ -9,6 +9,7 @@ import dev.currant.simulation.scenario.ServerScenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,13 @@ final class DeferredCreationTest {
         .containsExactly(null, "OK");
   }
 
+  /** Bug 2363. */
+  @Test
+  void renewalByAPlainWriteKeepsTheLock() {
+    assertThat(renewLock(/* shardIndex= */ 0, /* sharesConnection= */ true, "17", "18", "PX 5000"))
+        .containsExactly(null, "OK");
+  }
+
   /** An expected failure: the lock looks like a counter, and the renewal should get OK. */
   @Test
   void knownIssueForwardedRenewalOnTheSameConnectionLosesALockWithIntegerValues() {
@@ -39,9 +47,19 @@ final class DeferredCreationTest {
         .containsExactly("OK", null);
   }
 
-  /** Returns the replies to the contender, and to a renewal 230 ms before the deadline. */
   private static List<@Nullable String> renewLock(
       int shardIndex, boolean sharesConnection, String holderValue, String contenderValue) {
+    String options = "IFEQ " + holderValue + " PX 5000";
+    return renewLock(shardIndex, sharesConnection, holderValue, contenderValue, options);
+  }
+
+  /** Returns the replies to the contender, and to a renewal 230 ms before the deadline. */
+  private static List<@Nullable String> renewLock(
+      int shardIndex,
+      boolean sharesConnection,
+      String holderValue,
+      String contenderValue,
+      String renewalOptions) {
     Scenario replicas = new Scenario(1, 3, 2);
     replicas.setRoundTripsMillis(12, 70, 62);
     try (ScriptedServers servers = new ScriptedServers(new ServerScenario(replicas))) {
@@ -57,7 +75,11 @@ final class DeferredCreationTest {
           servers.sendCommand(contender, "SET", key, contenderValue, "NX", "PX", "5000");
       servers.runUntilMillis(DEADLINE_MILLIS - 230);
       CompletableFuture<RespValue> renewal =
-          servers.sendCommand(holder, "SET", key, holderValue, "IFEQ", holderValue, "PX", "5000");
+          servers.sendCommand(
+              holder,
+              Stream.concat(
+                      Stream.of("SET", key, holderValue), Stream.of(renewalOptions.split(" ")))
+                  .toArray(String[]::new));
       servers.runUntilMillis(DEADLINE_MILLIS + 1000);
 
       assertThat(renewal.resultNow().isError()).isFalse();

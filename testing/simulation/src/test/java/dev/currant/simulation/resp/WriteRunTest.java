@@ -53,12 +53,12 @@ final class WriteRunTest {
   }
 
   /** An expected failure: 20 rounds should take under a second, as those of SET and GET do. */
-  @Test
-  void knownIssueCommandsThatReportVersionsTakeARoundEach() {
+  @ParameterizedTest
+  @ValueSource(strings = {"CSET K v,CGET K,", "SET K v EXAT 9000000000,GET K,"})
+  void knownIssueCommandsThatNeedAStoredRowTakeARoundEach(String commands) {
     try (ScriptedServers servers = startServers(List.of())) {
       List<CompletableFuture<RespValue>> replies =
-          sendCommands(
-              servers, servers.connectTo(0, FAR_NODE_INDEX), "CSET K v,CGET K,".repeat(20));
+          sendCommands(servers, servers.connectTo(0, FAR_NODE_INDEX), commands.repeat(20));
 
       servers.runUntilMillis(4000);
 
@@ -103,7 +103,7 @@ final class WriteRunTest {
   }
 
   @Test
-  void readsOfLargeValuesEndTheirRun() {
+  void readsOfLargeValuesHaveTheirUsualReplies() {
     try (ScriptedServers servers = startServers(List.of())) {
       String value = "v".repeat(100_000);
       List<CompletableFuture<RespValue>> replies =
@@ -115,6 +115,29 @@ final class WriteRunTest {
 
       assertThat(formatReplies(replies).replace(value, "large"))
           .isEqualTo("OK,a,".repeat(5) + "OK," + "large,".repeat(30) + "1");
+    }
+  }
+
+  /** Bug 2362: the replies have 50 MB, and requests in progress may hold 32. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void valuesOfManyRunsWaitForTheValueWindow(int shardIndex) {
+    Scenario replicas = new Scenario(1, 3, 2);
+    replicas.keyCount = 400;
+    ServerScenario scenario = new ServerScenario(replicas);
+    scenario.clientMemoryMb = 64;
+    try (ScriptedServers servers = new ScriptedServers(scenario)) {
+      servers.runUntilMillis(2000);
+      String value = "v".repeat(50_000);
+      String commands = "SET K a,GET K,SET K " + value + ",GET K".repeat(20) + ",DEL K".repeat(3);
+      List<List<CompletableFuture<RespValue>>> pipelines =
+          servers.listKeys(0).subList(0, 50).stream()
+              .map(key -> sendCommands(servers, servers.connectTo(shardIndex, 0), commands, key))
+              .toList();
+      servers.runUntilMillis(10_000);
+
+      assertThat(pipelines.stream().map(replies -> formatReplies(replies).replace(value, "large")))
+          .containsOnly("OK,a,OK," + "large,".repeat(20) + "1,0,0");
     }
   }
 
@@ -161,7 +184,11 @@ final class WriteRunTest {
 
   private static List<CompletableFuture<RespValue>> sendCommands(
       ScriptedServers servers, RespConnection connection, String commands) {
-    String key = servers.findKey(0);
+    return sendCommands(servers, connection, commands, servers.findKey(0));
+  }
+
+  private static List<CompletableFuture<RespValue>> sendCommands(
+      ScriptedServers servers, RespConnection connection, String commands, String key) {
     return Stream.of(commands.split(","))
         .map(command -> Stream.of(command.split(" ")).map(word -> word.equals("K") ? key : word))
         .map(words -> servers.sendCommand(connection, words.toArray(String[]::new)))
