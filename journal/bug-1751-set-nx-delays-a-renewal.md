@@ -14,7 +14,7 @@ That blocks its user for good, so the counter has priority. `rateLimiterKeepsIts
 
 **A renewal ends the wait.** A lock whose value is 1 or a process id still looks like a counter. So when an update that can change the key's deadline enters the connection's `KeyLane`, the coordinator withdraws the deferred attempt, which has applied nothing (`DeferredCreations`).
 The lane then sends both as one group, in their order, and that is not deferred. The group either renews the key or finds it missing, so a counter keeps a TTL. `EXPIRE NX`, `INCR` and further `SET NX`s end no wait.
-The first version missed a renewal by a plain `SET`, for which a model tester lost 40 of 40 locks (bug 2363).
+The first version missed a renewal by a plain `SET`, for which a model tester lost 40 of 40 locks (bug 2363). With that added, its script lost 16 and 17 of 40 on two starved cores, where its control without integers lost 5. The withdrawal takes time, so slow nodes still lose such a lock; that was not run on idle cores.
 The coordinator looks for such attempts in its polls, so by reasoning the renewal loses up to one heartbeat interval.
 
 **Test.** `DeferredCreationTest.renewalKeepsTheLock`, whose cases on one connection fail without these fixes, and `testing/reproductions/deferred_set_nx_blocks_renewal.py` on real processes. With the values 17 and 18, that script kept 6 of 6 locks.

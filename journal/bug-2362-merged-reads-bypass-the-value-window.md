@@ -7,7 +7,8 @@
 **Cause.** A `WriteRun` charged the memory of all its reads' values at once. Its limit of 1 MiB held for one key, but a connection has runs of many keys.
 
 **Fix.** Such a read omits a value above 1 KiB, and fetches it from the write once the connection's value window admits it, as other reads do. The limit for each run is removed.
+The tester's script then got no `BUSY` in 118,000 replies. On its two cores, 511 failed for pauses of the nodes and missed deadlines.
 
 **Cost.** By reasoning, a value stays on the heap uncharged from its write's reply until its last read's. The connection's pipeline window bounds that.
 
-**Test.** `WriteRunTest.valuesOfManyRunsWaitForTheValueWindow`.
+**Test.** `WriteRunTest.valuesOfManyRunsWaitForTheValueWindow`, which fails without the fix.
