@@ -27,6 +27,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Delays that the Java client added to its own tail](client-stalls.md)
 - [The Java client's CPU time](client-cpu-time.md)
 - [Why some runs of the flash sale miss 10 ms](sale-latency-and-steal-time.md)
+- [Timings beside release 0.3.0](results-0.4.0.md)
 - [Machines that stall](stalled-machines.md)
 - [Hedges that could not win against a starved voter](bug-1230-slow-failover-from-a-starved-voter.md)
 - [Plain reads at a voter that is not ready](bug-1400-unready-voter-keeps-plain-reads.md)
