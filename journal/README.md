@@ -7,7 +7,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Two audits of the caveats, the libraries and the design](audit.md)
 - [The directory layout](layout.md)
 - [Sending bench's scenarios as stock clients do](bench-stock-clients.md)
-- [Running the tests side by side](parallel-tests.md)
+- [Running the tests side by side](parallel-tests.md), and [on two cores](bug-2500-end-to-end-tests-on-two-cores.md)
 - [What a seed costs](seed-cost.md)
 - [Rolling upgrades behind one feature level](feature-level.md)
 - [Fewer peer packets](peer-packets.md)

@@ -39,7 +39,7 @@ By reasoning, writes in such a cluster take up to two of those intervals longer.
 
 ## The whole suite on two cores
 
-[The last section](#the-whole-suite-on-two-cores-for-030) has the latest runs. **At first it did not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The later runs below cover most of the rest.
+[The last section](#the-whole-suite-on-two-cores-for-030) has the runs for 0.3.0, and [bug 2500](bug-2500-end-to-end-tests-on-two-cores.md) those for 0.4.0. **At first it did not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The later runs below cover most of the rest.
 
 - `clientsThatKeepTheirSlotMapAreServedByForwarding` failed 4 of 4 runs, once with heartbeats of 2 ms: "the node was paused", or `UNKNOWN`. It passed once on four cores.
   By `/proc/PID/task/TID/schedstat`, serving nodes' replica and I/O threads waited for a core for up to 0.7 s, and meanwhile ran for about a tenth of that.
