@@ -2,7 +2,7 @@
 
 **Found by** the project's own run of `./currant test` on two vCPUs of a busy machine, at 12465286. **Open.** [Bug 82](bug-82-unsteady-tests.md) has the earlier runs.
 
-**How it showed.** All modules but `cli` passed. There, three of 206 tests failed:
+**How it showed.** The run took 122 minutes, 87 of them in `cli`. In `server`, `LostWritesTest.changesCursorExpiresAtAForcedRecovery` failed; 53cdf3c9 addresses that race. In `cli`, three of 206 tests failed:
 
 | Test | Failure |
 | --- | --- |
