@@ -22,3 +22,17 @@ These were not looked at: 50030578, 50039152 and 50045360 (failed updates), 5003
 Seed 224 passes since [updates are paced and keep late answers](bug-1546-update-overload-gives-unknown.md). It was not traced, so that may only be another course.
 
 **Test.** `FarWriteBesideUpdateTest`. No test pins a failing seed, since any change of timing gives it another course.
+
+## The last runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 12465286 | 1,300 from 92000000 | 92000321 was [bug 2424](bug-2424-false-loss-after-a-common-start.md). 92001121 was the open part of [bug 10](bug-10-stopped-clock-without-clock-option.md), which the check did not exempt. |
+| a8a00e1b | 0 to 199 | 14, each on the count of a delete. The check did not allow for a delete that its connection's later write replaces, and so has no tombstone. |
+| 9d823c61 | 100 from 91002000 | None |
+| Just before 46ff1f2a | 200 to 399 | 364: a retransmitted SYN left 6 ms between a write and its client's close, which the node took for a half-close. That is the open part of [bug 6](bug-06-abandoned-write.md), and the check now exempts it. |
+| 661eb71d | 0 to 999, so `./currant simulate` exits with 0 | None |
+| 661eb71d | 500 from 91010000 | None |
+| 46c80a40 | 350 from 91011000 | None |
+
+That is 2,250 new seeds, of the 20,000 that were planned. The scenario of seed 773 still fails with about one run seed in 20, so a change of timing can make that seed fail again.
