@@ -14,5 +14,6 @@ Release 0.3.0 and commit 99fe167b ran alternately on 32 vCPUs of AMD EPYC, with 
 | | 99fe167b | **328, 332** | 5.98, 5.86 |
 
 Every run sold exactly its million units, and no request failed. One run of `expiry.yaml` at 99fe167b passed, with a read p99 of 1.46 ms.
+At 45b8e282, one more run of the sale had 5.9 ms with plain reads, and one 1.6 ms with the Java client.
 
 **Not measured,** for lack of time: the third run of the last row, and `overload.yaml`. `./currant demo` needs five minutes, and was stopped by mistake after 200 s.
