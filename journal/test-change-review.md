@@ -380,3 +380,33 @@ The documents now promise less in these cases:
 | `SlotMoveTest` exempted the far region's batches | The exemption is gone: [the simulation's injected batch faults](bug-1806-slow-batch-in-a-handoff.md) caused the delay. |
 | `OpenSeedTest` | Deleted. Its last two seeds were bugs [2420](bug-2420-receipts-overflow-a-small-stream-buffer.md) and [2421](bug-2421-far-voter-makes-bursts-busy.md), which have scripted tests. |
 | Exemptions in the seeds' checks | Two name a bug, 10 and 970, and both are open. |
+
+## The last fixes of 0.4.0 (from `12465286`)
+
+A model that wrote none of these changes read the diff of every changed, deleted or new test, check and script, and ran nothing.
+It found no weakening that hides a broken promise outside the known issues.
+
+| Change | Verdict |
+| --- | --- |
+| `f12c87da`, `9d823c61`: `ReplacedAccesses` | **Weaker.** Among four or more pipelined plain writes of a key, the deletes before the last write, the unstored `SET`s and the reads that agree with them leave all order checks. The guarantee of a write "or a later one of its key" allows the merge. But the later write need only commit at some time, so **a reply before that commit would pass**, as would a wrong order around a delete that was stored. `WriteRunTest` scripts the refused and the unknown outcome. |
+| `661eb71d`: `ABANDONED_WRITE` exempts a close within 22 ms of the handshake | **Weaker**, after seed 364 failed. The exemption is narrow, and the case belongs to open bug 6: the node must answer a half-close. The case has no expected failure of its own. |
+| `37155dd0`: `SlotMoveTest` | **A limit rose.** With injected batch faults, the near regions' batches and all backfills may take 1.1 s instead of 1 s. Stricter overall: the far region had no limit, and a new run without those faults keeps 1 s for every call. |
+| `f7279adf`: `DeleteCountTest` and `DeleteSeedTest` send `DELIFEQ` instead of `DEL` | **Weaker**, since the fix of bug 1723 was undone. Release 0.3.0 promised no exact count, and `DEL` joins the expected failure. The case of a hash is gone. |
+| `f78563b0`: a peer that shared a clock stop no longer ends the exemption | Weaker but justified: the guarantee needs a peer that kept running. The limit of 2 s stays, and `RegionSuspendTest` now runs without the exemption. |
+| `5c8af036`: the core simulation's backfills ignore losses | As strict about versions. These clients never meet the new refusal, which `LostWritesTest` checks. |
+| `ebb3729e`: `MissedMoveTest`, bugs 37 and 116 | They can no longer skip themselves. A constructed cursor and an injected tombstone replace the real catch-up of three voters. |
+| `a8a00e1b`: `OpenSeedTest` deleted | Justified by scripted tests of both causes. The burst in `SmallStreamBufferTest` would also pass if every update got `BUSY`. |
+| `53cdf3c9`: `LostWritesTest` repeats `CHANGES` after `UNAVAILABLE` | As strict about answers, since a page still fails. It accepts a longer outage. |
+| `b4f7bd92`: `DeadlineReplyTest` has other round trips | Changed after a failure, to make the row final before the read, as the test intends. It does not assert that precondition. |
+| `SlotDiscoveryTest`, `UnchangedUpdateOrderTest`, `HandoffKeyCountTest` | Justified: the old expectations contradicted the promises of `cluster_state`, `IFVERSION` and `DBSIZE`. |
+| Expected failures of 1549, 1661, 1751, 2040, 2043 and 2047 have narrower triggers | They show what stays, and ordinary tests cover the old cases. That of 2046 became an ordinary test. |
+| All others | As strict, or additions only. |
+
+| New tests | Limit |
+| --- | --- |
+| Expected failures of 155, 1740 and 2044 | **A fix need not change their result.** The first seeds the JDK's TLS engines itself, the second has no topology, and the third sends no `GETDEL`, so it asserts an ordinary restore. |
+| Expected failures of 1749 and 1803 | They accept a transient `LOADING`, and a p99 above 10 ms from any cause. |
+| `DiskSpaceTest`, bug 2440 | It samples real compactions every 2 ms, so it depends on timing and can miss a peak. It failed only 8 of 14 runs without the fix, and `53cdf3c9` has since changed its setup to remove a race. |
+| Expected failure of 1801 | It requires over 4 s of wall-clock time. Load cannot fail it, but can hide a fix. |
+| `StarvedClientTest` (510 and 650 ms; any of eight seeds), `ForgedTokenTest` (2 ms), the new cases of `FallbackTest` | Deterministic, but they depend on their seeds' courses, so an unrelated change can fail them. |
+| `earlier_client_update_overtakes_write.py` | CI does not run it, since it needs the client of 0.3.0. |
