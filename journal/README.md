@@ -119,6 +119,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Updates and expiry in the promise check](update-promise-check.md)
 - [The last check of the promises](last-promise-check.md)
 - [The last check: seeds, scenarios and reproductions](last-check.md)
+- [The last fixes of 0.4.0: what was fixed, found and left](last-fixes-of-0.4.0.md)
 - [The older bugs, expiry and overload: what was fixed, found and left](older-bugs-of-0.4.0.md)
 - [The first fixes of 0.4.0: what was fixed, found and left](first-fixes-of-0.4.0.md)
 - [Client TLS and roles](client-security.md)
