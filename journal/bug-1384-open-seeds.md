@@ -33,6 +33,7 @@ Seed 224 passes since [updates are paced and keep late answers](bug-1546-update-
 | Just before 46ff1f2a | 200 to 399 | 364: a retransmitted SYN left 6 ms between a write and its client's close, which the node took for a half-close. That is the open part of [bug 6](bug-06-abandoned-write.md), and the check now exempts it. |
 | 661eb71d | 0 to 999, so `./currant simulate` exits with 0 | None |
 | 661eb71d | 500 from 91010000 | None |
+| b044ca18 | 2,000 from 92003000 | 92004110: 107 of 8,922 requests failed, first an update with "no sequencer answered". It was not traced. |
 | 46c80a40 | 350 from 91011000 | None |
 
-That is 2,250 new seeds, of the 20,000 that were planned. The scenario of seed 773 still fails with about one run seed in 20, so a change of timing can make that seed fail again.
+That is 4,250 new seeds, of the 20,000 that were planned. The scenario of seed 773 still fails with about one run seed in 20, so a change of timing can make that seed fail again.

@@ -19,6 +19,10 @@ An equal time without a pause follows, so a client that repeats an old version s
 
 ## What stays
 
-A model that tested this fix on real processes found its limit (bug 2380). With 10 to 40% steal time, a poll took 400 to 700 ms, and a compare-and-set needed up to 17 attempts at round trips of 12 to 70 ms, and up to 21 at 100 to 140 ms. One had no success in 14 s. Release 0.3.0 and the first fix always needed one. A quiet host was not measured.
+A model that tested this fix on real processes found its limit (bug 2380). With 10 to 40% steal time, a poll took 400 to 700 ms, and a compare-and-set needed up to 17 attempts at round trips of 12 to 70 ms, and up to 21 at 100 to 140 ms. One had no success in 14 s. Release 0.3.0 and the first fix always needed one. On a quiet host it needed 1 to 4 attempts at the short round trips, and still up to 21 at the long ones.
 
 By reading, the rewrites in flight then outlast the pause, which depends only on the round trips. A pause that starts at their end was not tried. `knownIssueSlowRewritesOutlastThePauseForACompareAndSet` is the expected failure. In virtual time at a round trip of 70 ms, a flush of 20 ms at one voter already suffices to fail every attempt for a second.
+
+**Bug 2381, which the pause caused.** The same model found that at round trips of 100 to 140 ms, 29 of 300 polls and 20 of 307 got `UNKNOWN`, against none of 343 without the `IFVERSION` client.
+By reading, `RewritePauses.tryDeferAttempt` leaves a poll half of its time, but it needs 520 to 650 ms of its second there. Deferring only if the rest covers a rewrite was not tried.
+`knownIssuePollsBesideACompareAndSetGetUnknownAtLongRoundTrips` is the expected failure. The pause stays, since without it `IFVERSION` starves at any round trip.

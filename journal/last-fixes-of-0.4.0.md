@@ -19,21 +19,21 @@ Most rows about failed requests and latency got an expected failure, and no atte
 
 ## What was found
 
-Three testers searched for 50 to 55 minutes, and found 14 bugs. Three more attacked the fixes, and found 8. The developers found or traced 14.
+Three testers searched for 50 to 55 minutes, and found 14 bugs. Three more attacked the fixes, and found 9. The developers found or traced 14.
 
 | State | Bugs |
 | --- | --- |
 | Fixed | 2300, 2301, 2320, 2340, 2341, 2343 to 2345, 2347, 2362, 2371, 2400 to 2402, 2404, 2420 to 2424, 2440, 2480 |
 | Avoided by a documented setting of the stock client | 2321, 2323 |
 | Fixed in part | 2322, 2342, 2346, 2363, 2370, 2403 |
-| Open | 2360, 2361, 2372, 2380, 2405, 2500 |
+| Open | 2360, 2361, 2372, 2380, 2381, 2405, 2500 |
 
-Two of the open ones are costs of these fixes, and 0.3.0 has neither. Both refuse a request where it could otherwise be answered wrongly:
+Three of the open ones are costs of fixes for wrong answers or lost rows, and 0.3.0 has none of them:
 
 - [2372](bug-2372-one-lost-disk-stops-imports.md): after one lost disk beside a reboot, imports and backfills need the operator's confirmation.
-- [2380](bug-1661-rewrites-starve-compare-and-set.md): beside a dead voter, polls make `IFVERSION` need many attempts.
+- [2380 and 2381](bug-1661-rewrites-starve-compare-and-set.md): beside a dead voter, polls make `IFVERSION` need many attempts, and at long round trips some polls get `UNKNOWN`.
 
-No tester attacked the repairs of 2362, 2363 and 2371. Those of 2300, 2340 to 2343, 2345, 2400, 2401, 2424 and 2440 were at most read.
+The fixes of 2300, 2301, 2340 to 2343, 2345, 2363, 2371, 2400, 2401, 2421, 2424, 2440 and 2480 were at most read by a tester.
 
 ## The promise check
 
@@ -49,9 +49,12 @@ The phase was repeated alone at `3c1822ef`, with almost no steal time: it took 5
 
 ## Other checks
 
+- A model that wrote none of the fixes recorded 688,000 reads and 68,000 writes on the final product code, under kills, pauses, cuts, old and erased disks, clock steps and reshards. It found no lost write and no wrong answer, and did not judge availability. Its checker caught all 10 planted violations.
+- Of the 28 scripts for bugs 1501 to 1524 and 1560 to 1585, 26 passed at `46c80a40`. Those of 1506 and 1523 stopped in their set-up, as they have since their fixes.
+- `./currant demo` kept every promise at `3c1822ef`, with a read p99 of 1.45 ms.
 - `./currant simulate` exits with 0 at `54b6320b`. [The new seeds](bug-1384-open-seeds.md#the-last-runs) are far fewer than the 20,000 that were planned.
 - The [sale](sale-latency-and-steal-time.md) and the [checkout](results-0.4.0.md) are as fast as in 0.3.0. The sale misses 10 ms in both builds when the host withholds cores.
 - `./currant test` [failed on 2 cores](bug-2500-end-to-end-tests-on-two-cores.md) at `12465286`.
 - [The review of the changed tests](test-change-review.md) names six weaker checks.
 
-**Not run:** full size, `overload.yaml`, a whole `./currant demo`, the planted bugs, and five runs of the CI in a row.
+**Not run:** full size, `overload.yaml`, the planted bugs, and five runs of the CI in a row.

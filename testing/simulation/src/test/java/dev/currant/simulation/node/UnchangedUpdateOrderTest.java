@@ -160,6 +160,40 @@ class UnchangedUpdateOrderTest {
         .isFalse();
   }
 
+  /** An expected failure (bug 2381): see journal/bug-1661-rewrites-starve-compare-and-set.md. */
+  @Test
+  void knownIssuePollsBesideACompareAndSetGetUnknownAtLongRoundTrips() {
+    assertThat(listPollErrors(/* sendsCompareAndSets= */ false)).isEmpty();
+    assertThat(listPollErrors(/* sendsCompareAndSets= */ true))
+        .anyMatch(error -> error.startsWith("UNKNOWN") && error.contains("client's IFVERSION"));
+  }
+
+  private static List<String> listPollErrors(boolean sendsCompareAndSets) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(100, 140, 120);
+    ScriptedCounter stock = new ScriptedCounter(new ScriptedShard(scenario));
+    stock.shard().runFor(3000);
+    long version = stock.shard().awaitSuccess(stock.startSet(0, 0));
+    stock.shard().killNode(1, /* downMillis= */ 60_000);
+    stock.shard().runFor(2000);
+    List<CompletableFuture<?>> polls = new ArrayList<>();
+
+    for (int index = 0; index < 300; index++) {
+      List<Update> poll = List.of(createUpdate(LaterUpdate.DELETE_IF_EQUAL));
+      polls.add(stock.startUpdates(index % 2 * 2, poll, new RequestOptions()));
+      if (sendsCompareAndSets && index % 50 == 49) {
+        var _ = stock.startUpdates(0, List.of(createCompareAndSet(version)), new RequestOptions());
+      }
+      stock.shard().runFor(20);
+    }
+
+    stock.shard().runFor(2000);
+    return polls.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(poll -> String.valueOf(poll.exceptionNow().getMessage()))
+        .toList();
+  }
+
   /** Returns whether an attempt succeeded that began within one second. */
   private boolean tryCompareAndSetBesidePolls(
       int deadIndex, int clientIndex, boolean isMissing, long flushMillis) {
