@@ -128,3 +128,12 @@ Two whole runs beside other work failed these, once each. None was traced or cha
 ## A failure on quiet cores
 `ReplaceNodeEndToEndTest.replacesFrozenNodeUnderLoadAndKeepsItOut` failed in the last two of six whole runs, at 2f1742fd and 67821767, with nothing else heavy on the machine. The run before them passed, beside other load, with the same product code.
 The new voter served, but acknowledged no write for two minutes. So region `c`'s client sent its writes elsewhere, or none. That may be a bug in the client's routing and not in the test; it is not traced.
+
+## A pause in `LargeUpdateReplyTest`
+In the CI at 330c2592, on an otherwise idle machine, one of its updates got "the node was paused". That run kept no trace of the pause, and it did not recur, so two likely causes were removed:
+
+- **The heap grew during the test.** A rerun took it from 1,024 to 1,296 MiB. The thread that allocates touches the new pages, and this virtual machine needs 0.26 s for 256 MiB; a node refuses writes after 0.3 s. The server's test JVM now starts with 2 GiB.
+- **Another fork shared its cores.** The test moves 200 MiB through a node, so it is now exclusive, like `OverloadTest`. Each exclusive class runs alone in a JVM of its own.
+
+Its assertions and workload are unchanged. Both classes then passed two of two runs.
+Just before those, on cores shared with the end-to-end tests, `OverloadTest.clientThatSendsItsWholePipelineBeforeReadingNeverDeadlocks` lost its connection once. By reading, a node evicts a client that makes no progress for a second; that was not traced.

@@ -11,7 +11,7 @@
 
   <properties>
     <!-- The tests' nodes share this JVM, and refuse writes after a pause. So it has a node's collector. -->
-    <test.jvmOptions>-XX:+UseZGC -Xms1g -Xmx4g -XX:+AlwaysPreTouch</test.jvmOptions>
+    <test.jvmOptions>-XX:+UseZGC -Xms2g -Xmx4g -XX:+AlwaysPreTouch</test.jvmOptions>
   </properties>
 
   <dependencies>

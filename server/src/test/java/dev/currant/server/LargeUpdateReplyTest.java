@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Updates return far more than {@code client_memory_mb} holds, to a client that reads late. Its
  * node a0 stores shard 0 and forwards shard 1.
  */
+@Tag("exclusive")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class LargeUpdateReplyTest {
   private static final String VALUE = "v".repeat(1 << 20);
